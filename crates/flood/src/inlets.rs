@@ -22,18 +22,30 @@ pub struct Inlet {
     width_m: f64,
     /// Its bed.
     pub bed_m: f64,
+    /// The root of its river's slope over its Manning's n, or 0 if no river falls away from it.
+    pub conveyance: f64,
+    /// For each layer, whether its river comes in by a face of the outline.
+    pub enters: [bool; 2],
+    /// If its river meets a straight edge at a slant: the layer of its face with the next inlet along that edge, and that
+    /// face's velocity for each m/s across it.
+    pub slant: Option<(usize, f32)>,
 }
 
 impl Inlet {
+    fn new(Cell { row, col }: Cell, width_m: f64, bed_m: f64) -> Self {
+        Self { row, col, width_m, bed_m, conveyance: 0.0, enters: [false; 2], slant: None }
+    }
+
     /// Where it is.
     pub fn cell(&self) -> Cell {
         Cell { row: self.row, col: self.col }
     }
 
-    /// What it would carry with the water at a level, at a Froude number of about 0.3.
+    /// What it would carry with the water at a level: in uniform flow, or at a Froude number of about 0.3 if that is more.
     fn carries_m3_s(&self, level_m: f64) -> f64 {
         let depth_m = (level_m - self.bed_m).max(0.0);
-        self.width_m * depth_m * depth_m.sqrt()
+        let uniform_m_s = if self.conveyance > 0.0 { self.conveyance * libm::cbrt(depth_m * depth_m) } else { 0.0 };
+        self.width_m * depth_m * depth_m.sqrt().max(uniform_m_s)
     }
 }
 
@@ -63,7 +75,7 @@ fn around(scenario: &Scenario, point: Cell, rings: usize) -> Result<Vec<Inlet>> 
     let (mut inlets, mut reached) = (Vec::new(), vec![point]);
     while let Some(cell @ Cell { row, col }) = reached.pop() {
         let Some(at) = window.index_of(cell).filter(|&at| beds[at] <= bank_m) else { continue };
-        inlets.push(Inlet { row, col, width_m, bed_m: std::mem::replace(&mut beds[at], f64::NAN) });
+        inlets.push(Inlet::new(cell, width_m, std::mem::replace(&mut beds[at], f64::NAN)));
         for (down, right) in [(-1, 0), (1, 0), (0, -1), (0, 1)] {
             let (here, there) = ([col as isize, row as isize], [col as isize + right, row as isize + down]);
             let Some((row, col)) = row.checked_add_signed(down).zip(col.checked_add_signed(right)) else { continue };
@@ -89,7 +101,7 @@ pub fn of(scenario: &Scenario, place: usize) -> Result<Vec<Inlet>> {
         let beds = scenario.terrain.read(window)?;
         inlets.extend(part.iter().filter_map(|&(cell, width_m)| {
             let bed_m = *pixels_m.next().unwrap_or(&beds[window.index_of(cell)?]);
-            (!bed_m.is_nan()).then_some(Inlet { row: cell.row, col: cell.col, width_m, bed_m })
+            (!bed_m.is_nan()).then(|| Inlet::new(cell, width_m, bed_m))
         }));
     }
     Ok(inlets)

@@ -1,10 +1,10 @@
 # A level feeds a chute too much or too little
 
-[Two errors were found together](a-subgrid-outlet-at-a-slant-dammed-its-river.md#still-open-a-level-that-feeds-a-chute). They have different causes, and at a slant each hid a part of the other. Both are open. A rule was tried for each, and neither is in the product.
+[Two errors were found together](a-subgrid-outlet-at-a-slant-dammed-its-river.md#still-open-a-level-that-feeds-a-chute). They have different causes, and at a slant each hid a part of the other. The first trials for each failed. [The fix](#the-fix) came later.
 
 A chute of 10 m with a head of 1.5 m should carry the critical flow, 31.3 m³/s. These are shares of that, in cells of 1 m.
 
-| case | 0.6.1 | today | tried: the whole flow is limited | and held cells are filled |
+| case | 0.6.1 | 0.7.0 | tried: the whole flow is limited | and held cells are filled |
 | --- | --- | --- | --- | --- |
 | plain, through nodata at 8° | 0.89 | 0.97 | 0.96 | 0.96 |
 | the same at 30° | 0.99 | 1.14 | 1.06 | 1.06 |
@@ -56,6 +56,23 @@ Leave the storage alone. Give `Sill::passage` the volume that a held cell would 
 Keep the true volume where a bank parts the cell from the outline, since `Sources::hold` would otherwise make water when the cell is overdrawn.
 Test it on the diagonal, and with both of those continued runs.
 
+## The fix
+
+- **Too much.** A face out of a held cell now [pays for the water's whole speed](a-still-sea-drove-a-current.md). Its flux and the mean crosswise flux of the cell that it feeds are together at most critical.
+  The trial's factor of velocities can't be used with that cell's true speed: the face's own velocity goes by the reservoir's depth, so it is only two thirds of the water's, and the face would shut itself.
+- **Too little.** The storage is left alone. A face out of a held cell takes the whole depth of its strips, and any share of the cell's volume, unless a bank parts that cell from the outline. The level refills it in the same step.
+
+| case | 0.7.0 | now |
+| --- | --- | --- |
+| plain, through nodata at 8°, 30°, 45° and 118° | 0.97, 1.14, 1.19, 1.20 | 0.99, 0.98, 0.98, 0.98 |
+| plain, on the raster's edge at 30° and 45° | 1.13, 1.37 | 0.97, 0.99 |
+| the same at 45°, in cells of 4 pixels | 1.31 | 1.01 |
+| 4 pixels along the grid, and nodata takes three quarters | 0.70 | 1.01 |
+| at 250° with 4 pixels, and at 160° with 8 | 0.82, 0.78 | 0.97, 0.95 |
+| at 41° and 135°, 8 pixels | 0.82, 0.07 | 0.91, 0.93 |
+
+No case has over 1.01. The rows on the edge were solved on a chute of their own, whose floor is flat up to the level's far end. What is left at 8 pixels is not traced.
+
 ## Tests
 
-The two `test_known_issue_a_level_` tests. Neither has the diagonal that gives 0.07.
+The two that end in `feeds_a_chute_its_critical_flow`, which were known issues, and `a_chute_that_is_fed_at_a_slant` for the GPU.

@@ -50,7 +50,7 @@ Plain cells feed too much, most near a diagonal. That needs no nodata: a level o
 | in plain cells of 1 m, with a pool between the level and the chute | 0.93 | 0.91 to 0.94 | 0.97 to 1.00 |
 
 So the extra energy comes from the held cells, and not from the chute's stairs. My guess is that the head pays only for the velocity across a held cell's face, and not for that along it.
-Both errors were [traced later](a-level-feeds-a-chute-wrongly.md). Each has a `test_known_issue_a_level_` test.
+Both errors were [traced and fixed later](a-level-feeds-a-chute-wrongly.md).
 
 ## Tests
 

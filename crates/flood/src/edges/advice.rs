@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 
 use ledgerline::Result;
-use ledgerline_flood_io::Field;
 
 use super::compass::{centre, heading};
 use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
@@ -73,10 +72,7 @@ pub fn backwater_m(site: &Site<'_>, foot: usize, valley: &[usize], reach: &Reach
     if reach.slope <= FLAT || m3_s <= 0.0 {
         return Ok(None);
     }
-    let manning = match &scenario.manning {
-        Field::Uniform(manning) => *manning,
-        Field::Raster(raster) => raster.at(outline[foot].cell)?,
-    };
+    let manning = site.manning(outline[foot].cell)?;
     let carried_m3_s = |depth_m: f64| -> f64 {
         let face = |&at: &usize| {
             let width_m = site.grid().cell_m() * reach.downstream.dot(heading(outline[at].facing)).max(0.0);

@@ -34,6 +34,11 @@ impl<'a> Cells<'a> {
         Self { raster, kept: RefCell::default(), empty: RefCell::default() }
     }
 
+    /// Whether a cell is within the raster's border.
+    pub fn is_on_grid(&self, cell: Cell) -> bool {
+        cell.row < self.raster.grid().rows && cell.col < self.raster.grid().cols
+    }
+
     /// Has the node's idle workers read the raster's border, if its corners suggest that the outline runs along it.
     pub fn read_border(&self) -> Result<()> {
         let raster = &*self.raster;

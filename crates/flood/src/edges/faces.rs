@@ -7,24 +7,24 @@ use ledgerline_flood_io::{self as io, Beyond, Cell, Edge, Region, Scenario, Stre
 use serde::{Deserialize, Serialize};
 
 use super::claims::Owner;
-use super::compass::{ALL, heading, step};
+use super::compass::heading;
 use super::laws::Law;
 use super::rating::Rating;
 use super::site::{Site, VALLEY_M};
 use super::slopes::{FILLED_M, FITTED_CELLS, FLAT, Reach, fitted};
 use super::words::refusal;
-use super::{advice, rises, rules};
+use super::{advice, entries, rises, rules};
 use crate::inlets::Inlet;
 use crate::subgrid::outlets;
 
 /// So many valleys of one stretch have their slopes measured.
 const MOST_VALLEYS: usize = 8;
 /// A river's slope does not hold for a face that the river runs along, by a cosine of less than this from square.
-const GRAZING: f64 = 0.1;
+pub const GRAZING: f64 = 0.1;
 /// So many faces before one, and so many after it, give the direction of an outlet's staircase.
 const STAIRS: isize = 12;
 /// A river is at a slant to the grid if the sine of its angle to each axis is over this.
-const SLANT: f64 = 0.005;
+pub const SLANT: f64 = 0.005;
 /// The outline then shows its width only to within so many cells.
 const WIDTH_DOUBT: f64 = 1.5;
 
@@ -66,10 +66,10 @@ pub struct Edges {
 impl Edges {
     /// Reads the terrain along the outline, and refuses a scenario that doesn't say enough.
     pub fn of(scenario: &Scenario) -> Result<Self> {
-        let (site, mut edges) = (Site::of(scenario)?, Self::default());
+        let (mut site, mut edges) = (Site::of(scenario)?, Self::default());
         edges.notes = rules::check(&site)?;
         edges.add_outline(&site)?;
-        edges.add_inlets(&site)?;
+        edges.faces.extend(entries::settle(&mut site)?);
         edges.by_cell = (0..edges.faces.len() as u32).collect();
         let key = |face: &Face| (face.cell.row, face.cell.col, face.owner);
         edges.by_cell.sort_by_key(|&at| key(&edges.faces[at as usize]));
@@ -160,21 +160,6 @@ impl Edges {
     /// How many faces all the ratings have.
     pub fn rated_faces(&self) -> usize {
         self.ratings.iter().map(|rating| rating.faces).sum()
-    }
-
-    /// The faces between an inflow's cells and nodata or the border, where the bed falls away from them.
-    fn add_inlets(&mut self, site: &Site<'_>) -> Result<()> {
-        let mut taken: HashSet<Cell> = self.faces.iter().filter(|it| it.law == Law::Held).map(|it| it.cell).collect();
-        for cell in site.inflows.iter().flatten().map(Inlet::cell).filter(|&cell| taken.insert(cell)) {
-            for facing in ALL {
-                if site.beds.at(step(cell, facing, 1))?.is_nan() {
-                    let slope = -fitted(&site.beds.inward(cell, facing, FITTED_CELLS)?) / site.grid().cell_m();
-                    let (owner, law) = (Owner::Rest(facing as usize), Law::Inlet(slope as f32));
-                    self.faces.extend((slope > FLAT).then_some(Face { cell, facing, side: facing, owner, law }));
-                }
-            }
-        }
-        Ok(())
     }
 }
 

@@ -20,7 +20,8 @@ pub enum Law {
     /// A level sets the depth of its cell, and nothing crosses the face.
     Held,
     /// Nothing crosses it, but an inflow's water comes with the speed of uniform flow down this slope, not from rest.
-    Inlet(f32),
+    /// It is supercritical once it crosses the face with this share of the critical speed, which is infinite outside a valley.
+    Inlet(f32, f32),
     /// It is free, and the bed falls towards it with this slope. Still first water of this depth waits for a current.
     Falling(f32, f32),
     /// It is free, and a lake of this depth stands outside it.
@@ -74,7 +75,7 @@ pub struct Beside<T = f32> {
 impl Law {
     /// Whether water can leave by its face or its cell.
     pub fn is_way_out(self) -> bool {
-        !matches!(self, Law::Inlet(_))
+        !matches!(self, Law::Inlet(..))
     }
 
     /// The face's velocity and its discharge for each metre, both positive outward. `rated` gives the discharge that is its
@@ -93,7 +94,7 @@ impl Law {
         let (passing, both) = (|| [arriving_m_s; 2], [water.in_line(), water]);
         let [in_line, leaving] = match self {
             Law::Held => [none; 2],
-            Law::Inlet(slope) => [-water.uniform(T::of(slope)).min(-arriving_m_s).max(none), none],
+            Law::Inlet(slope, share) => [-entering(water, T::of(slope), T::of(share)), none],
             Law::Lake(pool_m) => both.map(|it| it.drawn_m_s(it.over_m_s(T::of(pool_m)), T::of(f32::MAX))),
             Law::Rated { rating, face, bed_m } => {
                 [(rated((rating, face, bed_m)) / depth).min(critical(depth).max(arriving_m_s)); 2]
@@ -140,6 +141,14 @@ impl<T: Real> Beside<T> {
 
 fn critical<T: Real>(depth: T) -> T {
     (depth * GRAVITY as f32).sqrt()
+}
+
+/// The speed square to the face with which a river comes in. While it is slow, the water ahead sets that, up to Manning's. Once it
+/// is supercritical only its own slope does, so it goes towards Manning's.
+fn entering<T: Real>(water: Beside<T>, slope: T, share: T) -> T {
+    let (onward_m_s, uniform_m_s) = ((-water.arriving_m_s).max(T::of(0.0)), water.uniform(slope));
+    let is_supercritical = onward_m_s.reaches(critical(water.depth) * share);
+    T::pick(is_supercritical, (onward_m_s * uniform_m_s).sqrt(), onward_m_s).min(uniform_m_s)
 }
 
 /// The cell's water has Manning's speed, and what it doesn't have along the outline crosses it. So the faces of a

@@ -12,6 +12,7 @@ mod advice;
 mod cells;
 mod claims;
 mod compass;
+mod entries;
 mod faces;
 mod laws;
 mod levees;

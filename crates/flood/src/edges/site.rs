@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, HashSet};
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Fills, Grid, Initial, Region, Scenario, Subgrid, Window};
+use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Field, Fills, Grid, Initial, Region, Scenario, Subgrid, Window};
 
 use super::cells::Cells;
 use super::claims::{self, Owner};
@@ -13,6 +13,7 @@ use super::outline::Outline;
 use super::slopes::{Reach, fitted, mean};
 use super::{levees, words};
 use crate::inlets::{self, Inlet};
+use crate::supplies::Supply;
 
 /// Places on the outline that differ by less than this are equally low.
 pub const LEVEL_M: f64 = 0.5;
@@ -71,9 +72,17 @@ impl<'a> Site<'a> {
         self.scenario.terrain.grid()
     }
 
-    /// Whether water comes from anything but rain.
+    /// A cell's roughness.
+    pub fn manning(&self, cell: Cell) -> Result<f64> {
+        match &self.scenario.manning {
+            Field::Uniform(manning) => Ok(*manning),
+            Field::Raster(raster) => Ok(raster.at(cell)?),
+        }
+    }
+
+    /// Whether water comes from anything but rain and what is piped.
     pub fn has_sources(&self) -> bool {
-        !self.inflows.is_empty() || !self.scenario.levels.is_empty() || !matches!(self.scenario.initial, Initial::Dry)
+        Supply::all_of(self.scenario).any(|it| matches!(it, Supply::Inflow | Supply::Level | Supply::FirstWater))
     }
 
     /// Whether its first water is stated to be level, and nothing but rain can feed it.

@@ -92,7 +92,7 @@ pub struct Reach {
 impl Reach {
     /// Follows the valley inward from its lowest cell on the outline, which faces `outward` there.
     pub fn measure(beds: &Cells<'_>, cell_m: f64, foot: Cell, outward: Point) -> Result<Self> {
-        let [floors_m, middles, widths] = sections(beds, foot, outward)?;
+        let [floors_m, middles, widths, _] = sections(beds, foot, outward, MOST_SECTIONS)?;
         let first = |values: &[f64], count: usize| values[..count.min(values.len())].to_vec();
         let shift = median_rise(&first(&middles, AIMING_SECTIONS));
         let downstream = (outward - shift * outward.perp()).normalize();
@@ -114,10 +114,31 @@ impl Reach {
     }
 }
 
+/// How a valley runs away from an inflow.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    /// The fall of its floor for each metre along it.
+    pub slope: f64,
+    /// The way that it runs.
+    pub downstream: Point,
+}
+
+impl Entry {
+    /// Follows it from its lowest cell, in about the way `onward`. There is none if the ground falls to a side of the grid.
+    pub fn measure(beds: &Cells<'_>, cell_m: f64, foot: Cell, onward: Point) -> Result<Option<Self>> {
+        let [floors_m, middles, _, banked] = sections(beds, foot, -onward, AIMING_SECTIONS)?;
+        let downstream = (onward - median_rise(&middles) * onward.perp()).normalize();
+        let slope = -median_rise(&floors_m) / cell_m * downstream.dot(onward);
+        Ok((mean(&banked) > 0.5).then_some(Self { slope, downstream }))
+    }
+}
+
 /// The lowest bed of each cross-section, a cell apart, how many cells aside the middle of its water is, and its width.
-fn sections(beds: &Cells<'_>, foot: Cell, outward: Point) -> Result<[Vec<f64>; 3]> {
+/// Last comes 1 if that water ends at a bank or at nodata on both sides, and else 0.
+fn sections(beds: &Cells<'_>, foot: Cell, outward: Point, most: usize) -> Result<[Vec<f64>; 4]> {
     let (mut floors_m, mut middles, mut widths, mut wet) = (Vec::new(), Vec::new(), Vec::new(), [0, 0]);
-    while floors_m.len() < MOST_SECTIONS {
+    let mut banked = Vec::new();
+    while floors_m.len() < most {
         // Each section is sampled a little aside of the last, or all would miscount a diagonal channel alike.
         let inward = floors_m.len() as f64;
         let origin = centre(foot) - outward * inward + outward.perp() * ((0.618 * inward + 0.5).fract() - 0.5);
@@ -144,6 +165,8 @@ fn sections(beds: &Cells<'_>, foot: Cell, outward: Point) -> Result<[Vec<f64>; 3
         floors_m.push(floor_m);
         middles.push(outward.perp_dot(moment) / area);
         widths.push(area / FILLED_M);
+        let is_bank = |aside: isize| (aside - lowest).abs() <= MOST_ASIDE && beds.is_on_grid(cell(aside));
+        banked.push(f64::from(is_bank(wet[0] - 1) && is_bank(wet[1] + 1)));
     }
-    Ok([floors_m, middles, widths])
+    Ok([floors_m, middles, widths, banked])
 }

@@ -96,7 +96,7 @@ impl Passage {
                 (Relief { strips, volume: [all(1.0); 2], narrowness: [all(1.0); 2] }, Wait::new(1.0, 1.0));
             let reaching = reaches.map(|it| it.among_strips((simd, part), (&sill, &relief), (all(0.0), &wait)));
             (channel.depth, channel.width * reaching.map_or(1.0, |it| own(it.width)))
-        } else if let Some(reaching) = reaches.map(|it| it.at(simd, part, &sill, walls.steep_m)) {
+        } else if let Some(reaching) = reaches.map(|it| it.at((simd, part), (&sill, walls.steep_m), None)) {
             (own(reaching.reach.select(all(level), depth[from])).min(level + level), own(reaching.width))
         } else {
             (depth[from].min(level + level), 1.0)

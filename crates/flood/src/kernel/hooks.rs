@@ -11,16 +11,16 @@ use ledgerline_flood_io::Edge;
 use super::cols::Cols;
 use super::culverts::{Barrels, Head, Part};
 use super::drifts::Drift;
-use super::faces::{Stage, Staged};
+use super::faces::{Stage, Staged, find};
 use super::gauges::Traces;
 use super::openings::Open;
 use super::pumps::Pumping;
 use super::schedule::Waits;
 use super::sheet::{self, Extra, Field, Rows, Sheet};
-use super::sources::Sources;
+use super::sources::{self, Sources};
 use super::vector::SIDE;
 use super::weirs::{Crest, Passing};
-use super::{Constants, Tiles, U, V, Work, drifts, momentum, sections, strips};
+use super::{Constants, Tiles, Work, drifts, momentum, sections, strips};
 use crate::boundary::{Boundary, ByRow};
 use crate::subgrid::tables::Tables;
 use crate::{GRAVITY, Model, passed};
@@ -129,7 +129,8 @@ impl<'a, 'w> Hooks<'a, 'w> {
         for &(col, _) in (row * SIDE..=(row + 1) * SIDE).flat_map(|line| self.fed.row(line)) {
             [col, col.saturating_sub(1)].into_iter().for_each(|col| cols.add(col / SIDE));
         }
-        lines(row).flat_map(|line| self.work.boundary.weirs.row(line)).for_each(|crest| cols.add(crest.col / SIDE));
+        let crests = lines(row).flat_map(|line| self.work.boundary.weirs.row(line));
+        crests.filter(|crest| !crest.is_gone(self.work.batch.start_s)).for_each(|crest| cols.add(crest.col / SIDE));
         cols
     }
 
@@ -142,12 +143,9 @@ impl<'a, 'w> Hooks<'a, 'w> {
     /// Marks the cells that levels hold, and opens the outline, once a row's awake patches have their first fluxes.
     pub fn start(&mut self, row: usize, sheet: &mut Sheet, awake: Cols) {
         for line in lines(row) {
-            self.work
-                .boundary
-                .levels
-                .row(line)
-                .iter()
-                .for_each(|held| sheet.set_extra(Extra::Held, line, held.col, 1.0));
+            for held in self.work.boundary.levels.row(line) {
+                sheet.set_extra(Extra::Held, line, held.col, sources::refilled_over_m(&self.tables, held, line));
+            }
         }
         self.look_north(row, sheet);
         self.open((row, 0), sheet, [awake, Cols::default()], |_| 1);
@@ -229,14 +227,11 @@ impl<'a, 'w> Hooks<'a, 'w> {
     pub fn limit(&self, rows: &Rows<'_>, waits: &Waits<'_>, (row, step): (usize, usize), staged: &mut [Staged<'_>]) {
         let (Work { boundary, batch, steps, .. }, lines) = (self.work, lines(row));
         let cols = staged[0].col * SIDE..(staged[staged.len() - 1].col + 1) * SIDE;
-        let find = |staged: &[Staged<'_>], col: usize| staged.iter().position(|patch| patch.col == col / SIDE);
         for line in lines.start..=lines.end {
             for &(col, _) in
                 self.fed.row(line).iter().filter(|(col, is_held)| !is_held && (cols.start..=cols.end).contains(col))
             {
-                let faces =
-                    [(U, line, col, true), (V, line, col, true), (U, line, col - 1, false), (V, line - 1, col, false)];
-                for (layer, line, col, forward) in faces.into_iter().filter(|face| lines.contains(&face.1)) {
+                for (layer, line, col, forward) in sources::ways_out(line, col, &lines) {
                     let Some(patch) = find(staged, col) else { continue };
                     let (faces, place) = (&mut staged[patch].layers[layer], sheet::place(line, col));
                     if faces.depth.0[place] > 0.0 && (faces.velocity.0[place] > 0.0) == forward {
@@ -250,6 +245,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
                 }
             }
         }
+        sources::enter(boundary, (rows, lines.clone()), staged);
         for line in lines {
             for crest in boundary.weirs.row(line).iter().filter(|crest| cols.contains(&crest.col)) {
                 let Some(patch) = find(staged, crest.col) else { continue };

@@ -42,6 +42,7 @@ mod pace;
 pub mod pumps;
 pub mod records;
 mod recovery;
+mod reservoir;
 mod resting;
 mod schedule;
 mod seams;

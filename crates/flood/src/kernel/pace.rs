@@ -20,6 +20,8 @@ const DEEP: f32 = 3.0;
 /// Waves count so many times, less the water's speed. Only a current damps them, and from a Courant number of 0.71 those
 /// of one level resonate with the next level's steps.
 const WAVE_MARGIN: f32 = 1.5;
+/// Water that has just been [let go](light::is_let_go) is about to have so many times the haste of its waves.
+pub const LET_GO: f32 = 2.0;
 /// Water is calm if its speed is under this share of its waves'.
 const CALM: f32 = 0.05;
 /// Changes in water that clings count twice, since its flux is foreseen rightly only up to half a cell.
@@ -169,6 +171,13 @@ impl<S: Simd> Fastest<S> {
     pub fn note(&mut self, cells: Flags<S>, depth: Lanes<S>, leaving: Lanes<S>, steps: Lanes<S>) {
         self.step = self.step.further(cells.select(signal(leaving, wave_speed(depth)), 0.0));
         self.wait = self.wait.max(leaving * steps);
+    }
+
+    /// Takes in the east and south faces of some `cells`, which have kept their `velocities` for some `steps`. Such a face may
+    /// drain a cell of the next patch, whose own waits are shorter.
+    #[inline(always)]
+    pub fn note_faces(&mut self, cells: Flags<S>, velocities: &Sides<S>, steps: Lanes<S>) {
+        self.wait = self.wait.max(cells.select(velocities.east.abs().max(velocities.south.abs()) * steps, 0.0));
     }
 
     /// The signal that the clock is to judge, given the one that breaks a step. A wait counts only if it has broken too,

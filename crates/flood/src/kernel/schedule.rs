@@ -202,6 +202,12 @@ impl Waits<'_> {
         (1 << (self.levels[col % MOST] % 8)).min(self.steps_left.min(CYCLE))
     }
 
+    /// For how many steps its faces have kept their flows.
+    #[inline(always)]
+    pub fn waited(&self, col: usize) -> usize {
+        self.step - usize::from(self.last_due[col % MOST])
+    }
+
     /// Starts that wait. Returns it, and its sum with the last wait, which counts as at most twice as long.
     #[inline(always)]
     pub fn start(&mut self, col: usize) -> (usize, usize) {

@@ -85,7 +85,7 @@ pub enum Extra {
     PerStopped,
     /// Likewise.
     MostChange,
-    /// 1 if a level holds it, and otherwise 0.
+    /// The depth over which a level [refills](super::sources::refilled_over_m) it, or 0 if none holds it.
     Held,
     /// Its [volume](super::storage::volume), on sub-grid terrain.
     Volume,

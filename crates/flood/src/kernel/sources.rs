@@ -1,10 +1,12 @@
 //! Inflows and level boundaries. A task applies the ones in its halo too, but counts only its own.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use super::sheet::{Field, Sheet};
-use super::{Work, openings, sections, storage, strips};
-use crate::boundary::{Fed, Held};
+use super::faces::{Staged, find};
+use super::sheet::{self, Field, Rows, Sheet};
+use super::{FILM_M, U, V, Work, openings, sections, storage, strips};
+use crate::boundary::{Boundary, Fed, Held};
 use crate::ground;
 use crate::inlets::Spread;
 use crate::passed::{self, Depths};
@@ -20,6 +22,50 @@ fn critical_m2_s(strips: impl ExactSizeIterator<Item = f32>, depth: f32) -> f64 
     let count = strips.len() as f64;
     let depths_m = strips.map(|strip| 2.0 / 3.0 * f64::from(depth - strip).max(0.0));
     depths_m.map(|depth_m| depth_m * (GRAVITY * depth_m).sqrt()).sum::<f64>() / count
+}
+
+/// The depth over which a level gives its cell in a `row` all that flows on from there. Behind a bank it never does.
+pub fn refilled_over_m(tables: &Tables<'_>, held: &Held, row: usize) -> f32 {
+    let has_face = row > 0 && held.col > 0;
+    let sill =
+        if has_face { strips::sill(tables, openings::face_of_cell(held.facing, (row, held.col), false)) } else { 0.0 };
+    if sill > BANK_M { f32::INFINITY } else { sill.max(FILM_M) }
+}
+
+/// The layer, row and column of those of a cell's faces that are in some `rows`, and whether its water leaves them forwards.
+pub fn ways_out(row: usize, col: usize, rows: &Range<usize>) -> impl Iterator<Item = (usize, usize, usize, bool)> {
+    let [west, north] = [col, row].map(|place| place.wrapping_sub(1));
+    let faces = [(U, row, col, true), (V, row, col, true), (U, row, west, false), (V, north, col, false)];
+    faces.into_iter().filter(|face| rows.contains(&face.1))
+}
+
+/// Gives the faces of inflows on the outline their river's velocity, in some patches whose cells are in some `lines`.
+///
+/// The face ahead of an inlet gains what that has beyond it. One along the edge takes the river's slant, however fast, unless its water is
+/// pushed the other way.
+pub fn enter(boundary: &Boundary, (rows, lines): (&Rows<'_>, Range<usize>), staged: &mut [Staged<'_>]) {
+    let inlets =
+        |lines: Range<usize>| lines.flat_map(|line| boundary.inflows.row(line).iter().map(move |fed| (line, fed)));
+    for (line, Fed { col, inlet, .. }) in inlets(lines.start..lines.end + 1) {
+        for (layer, line, col, forward) in ways_out(line, *col, &lines).filter(|face| inlet.enters[face.0]) {
+            let Some(patch) = find(staged, col) else { continue };
+            let (faces, place) = (&mut staged[patch].layers[layer], sheet::place(line, col));
+            let (sign, [own, _]) =
+                (if forward { 1.0 } else { -1.0 }, rows.beside(Field::velocity(layer), layer, line, col));
+            let gained = sign * faces.in_line(place)[usize::from(!forward)] - own.abs();
+            if gained > 0.0 && sign * faces.velocity.0[place] > 0.0 {
+                faces.velocity.0[place] += sign * gained;
+            }
+        }
+    }
+    for (line, &Fed { col, inlet, .. }) in inlets(lines) {
+        let Some(((layer, slant), patch)) = inlet.slant.zip(find(staged, col)) else { continue };
+        let (faces, place) = (&mut staged[patch].layers[layer], sheet::place(line, col));
+        let turned = faces.across.0[place] * slant;
+        if turned * faces.velocity.0[place] > 0.0 {
+            (faces.velocity.0[place], faces.most2.0[place]) = (turned, f32::INFINITY);
+        }
+    }
 }
 
 /// One task's sources. Rows and columns are the tile's, and steps are the batch's.

@@ -8,6 +8,7 @@ use ledgerline_flood::Opener;
 use ledgerline_flood::io::{Initial, KeptState, LevelBoundary, LevelPoint, MapKind, Soil, SoilLaw, Weir};
 use ledgerline_gpu::{Device, Kind};
 
+use crate::turned::Turned;
 use crate::*;
 
 fn device() -> Opener {
@@ -167,6 +168,22 @@ fn a_tide_comes_and_goes() {
     scenario.maps.extend([MapKind::TimeOfPeak, MapKind::Duration]);
     let run = same_on_a_gpu(&scenario);
     assert!(share_on_gpu(&run) == 1.0 && run.m3("outflow") > 0.0);
+}
+
+#[test]
+fn a_chute_that_is_fed_at_a_slant() {
+    for (at, turned) in Turned::each(30, 36, 1.0).into_iter().enumerate() {
+        let aside = |x: f64, y: f64| 0.9 * (y - 10.0) - 0.436 * x;
+        let bed = move |x, y| 9.0 - 0.02 * (0.9 * x + 0.436 * y) + if aside(x, y).abs() > 5.0 { 4.0 } else { 0.0 };
+        let mut scenario = turned.scenario(10.0, 0.015, bed);
+        open_only(&mut scenario, turned.end);
+        if at == 0 {
+            scenario.levels = vec![turned.level(turned.start, &[(0.0, 10.0)])];
+        } else {
+            scenario.inflows = vec![turned.across(0.0, &[(0.0, 50.0)])];
+        }
+        assert_eq!(share_on_gpu(&same_on_a_gpu(&scenario)), 1.0);
+    }
 }
 
 /// A long valley with structures at both ends.

@@ -110,11 +110,5 @@ fn a_weir_that_is_buried_or_wholly_gone_changes_nothing() {
     scenario.weirs = vec![Weir { crest_m: 1900.0, ..weir.clone() }];
     same_bits::assert_same(&without, &Run::of(&scenario), &[], "a buried weir");
     scenario.weirs.push(Weir { breach: Some(gone), ..weir });
-    let with = Run::of(&scenario);
-    // The patches of a weir above the ground take no light steps, which changes the last bits.
-    for map in ["depth.tif", "max_depth.tif"] {
-        let apart = with.map(map).into_iter().zip(without.map(map)).map(|(one, other)| (one - other).abs());
-        let error_m = greatest(apart.filter(|m| !m.is_nan()));
-        assert!(error_m < 5e-4, "{map} is {error_m} m off");
-    }
+    same_bits::assert_same(&without, &Run::of(&scenario), &[], "a weir that is gone");
 }

@@ -2,7 +2,7 @@
 
 use fearless_simd::prelude::*;
 
-use super::{Staged, pair, relief, sill};
+use super::{Staged, pair, relief, sill, velocities};
 use crate::air::Gust;
 use crate::kernel::lanes::Lanes;
 use crate::kernel::sheet::{Extra, Rows, with_next};
@@ -33,7 +33,10 @@ pub fn blow<S: Simd, const HAS_TABLES: bool>(
                 (Some(reaches), Some(relief)) => {
                     reaches.among_strips((simd, part), (&sill, relief), (entering, wait)).inertia.volume
                 }
-                (Some(reaches), None) => reaches.at(simd, part, &sill, walls.steep_m).inertia.volume,
+                (Some(reaches), None) => {
+                    let current = [velocities(simd, patch, part), staged!(simd, layers, part, across)];
+                    reaches.at((simd, part), (&sill, walls.steep_m), Some(current)).inertia.volume
+                }
                 (None, Some(relief)) => relief.volume[0] + relief.volume[1],
                 (None, None) => sill.both(),
             };

@@ -208,7 +208,7 @@ pub struct Site {
 /// A gauge's depth after each number of steps, or a NaN if a step left that behind. Last is its depth once it has got its carry.
 pub type Trace = [f32; CYCLE + 2];
 
-/// For each step, the depth that inflows add to a cell, and that which a level imposes.
+/// For each step, the depth that inflows add to a cell, and that which a level imposes. An inflow's slant takes the place of that.
 pub type Given = [[f32; 2]; CYCLE];
 /// For each step, its depth before, and what rain, inflows and flows bring it.
 pub type Unheld = [[f32; 2]; CYCLE];
@@ -299,8 +299,12 @@ pub mod kind {
 pub mod source {
     pub const IS_HELD: u32 = 1 << 31;
     pub const IS_POURED: u32 = 1 << 30;
+    /// For each layer, whether its face has an inflow's slant.
+    pub const IS_SLANTED: [u32; 2] = [1 << 29, 1 << 28];
+    /// And whether an inflow enters by one.
+    pub const ENTERS: [u32; 2] = [1 << 27, 1 << 26];
     /// Its place among such cells.
-    pub const PLACE: u32 = IS_POURED - 1;
+    pub const PLACE: u32 = ENTERS[1] - 1;
 }
 
 /// What a patch keeps between cycles, and counts during one.

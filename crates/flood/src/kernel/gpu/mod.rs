@@ -47,6 +47,8 @@ mod momentum;
 #[allow(dead_code, reason = "it also has what only the CPU calls")]
 #[path = "../pace.rs"]
 mod pace;
+#[path = "../reservoir.rs"]
+mod reservoir;
 #[allow(dead_code, reason = "it also has what only the CPU calls")]
 #[path = "../soil.rs"]
 mod soil;

@@ -15,14 +15,14 @@ use crate::kernel::{CYCLE, DEPTH, DRAINED_M, FILM_M, U, V};
 fn laws([first, second, third, fourth]: [f32; 4]) -> [Law; 6] {
     let uniform = |normal| Law::Uniform { slope: first, crest_m: second, normal };
     let (falling, along) = (Law::Falling(first, second), uniform(Some([third, fourth])));
-    [Law::Inlet(first), falling, Law::Lake(first), Law::Flat(first), uniform(None), along]
+    [Law::Inlet(first, second), falling, Law::Lake(first), Law::Flat(first), uniform(None), along]
 }
 
 /// The site of an opening in a tile's `row`, unless its law is the CPU's alone. `cell` numbers the tile's cells.
 pub fn site(opening: &Opening, row: usize, cell: impl Fn(usize, usize) -> u32) -> Option<Site> {
     let parameters = match opening.law {
-        Law::Inlet(first) | Law::Lake(first) | Law::Flat(first) => [first, 0.0, 0.0, 0.0],
-        Law::Falling(first, second) => [first, second, 0.0, 0.0],
+        Law::Lake(first) | Law::Flat(first) => [first, 0.0, 0.0, 0.0],
+        Law::Inlet(first, second) | Law::Falling(first, second) => [first, second, 0.0, 0.0],
         Law::Uniform { slope, crest_m, normal } => bytemuck::cast([[slope, crest_m], normal.unwrap_or_default()]),
         Law::Held | Law::Rated { .. } => return None,
     };

@@ -6,10 +6,13 @@ use std::ops::Range;
 use ledgerline::grid::Block;
 use ledgerline_gpu::ptx::{Mask, Word};
 
-use super::memory::source::{IS_HELD, IS_POURED, PLACE};
+use super::faces::kept;
+use super::lanes::Flags;
+use super::memory::source::{ENTERS, IS_HELD, IS_POURED, IS_SLANTED, PLACE};
 use super::memory::{Given, Unheld, kind};
-use super::momentum::{self, Advected, Driven, Flows};
+use super::momentum::{self, Advected, Driven, Kick};
 use super::patches::{Gpu, One, Scope, Spot, Two, floats, found_if, when};
+use super::reservoir::{self, Along};
 use crate::boundary::Boundary;
 use crate::ground::{self, Ground};
 use crate::kernel::sources::Sources;
@@ -29,7 +32,10 @@ pub struct Fed {
 impl Fed {
     /// The cells of other blocks have the places before `first`.
     pub fn new(block: &Block, ground: Ground<'_>, boundary: &Boundary, first: usize) -> Self {
-        let poured = boundary.inflows.all().map(|(row, fed)| (row, fed.col, IS_POURED));
+        let poured = boundary.inflows.all().map(|(row, fed)| {
+            let enters = ENTERS.into_iter().zip(fed.inlet.enters).filter(|it| it.1).map(|it| it.0).sum::<u32>();
+            (row, fed.col, IS_POURED | enters | fed.inlet.slant.map_or(0, |(layer, _)| IS_SLANTED[layer]))
+        });
         let all = poured.chain(boundary.levels.all().map(|(row, held)| (row, held.col, IS_HELD)));
         let mut cells = BTreeMap::new();
         for (row, col, flag) in all.filter(|&(row, col, _)| ground::owns(block, row, col)) {
@@ -54,7 +60,8 @@ impl Fed {
                 added.fill(0.0);
                 sources.pour(step, row, &mut added, moved);
                 for fed in work.boundary.inflows.row(row) {
-                    self.find(row, fed.col).into_iter().for_each(|(_, place)| given[place][at][0] = added[fed.col]);
+                    let Some((_, place)) = self.find(row, fed.col) else { continue };
+                    given[place][at] = [added[fed.col], fed.inlet.slant.map_or(given[place][at][1], |it| it.1)];
                 }
             }
         }
@@ -94,7 +101,7 @@ pub fn apply(s: &Scope, source: Word, [old, steps, net, rain]: [One; 4]) -> [One
     }))
 }
 
-/// The sources before and after a cell's two faces. What they do mirrors the CPU's `hold`, `limit_held` and `Hooks::limit`.
+/// The sources before and after a cell's two faces. What they do mirrors the CPU's `held`, `sources::enter` and `Hooks::limit`.
 #[derive(Clone, Copy)]
 pub struct Beside {
     are_some: Mask,
@@ -113,20 +120,67 @@ impl Beside {
         velocity.over(0.0).select(self.sources[0], self.sources[1])
     }
 
-    pub fn hold(&self, flows: &Flows<Gpu, 2>, advected: Advected<Gpu, 2>) -> Advected<Gpu, 2> {
-        let is_held = self.upwind(flows.own).has_mark(IS_HELD);
-        Advected { brought: is_held.select(-flows.own * flows.own_flux.abs(), advected.brought), ..advected }
+    fn held(&self) -> [Flags<Gpu, 2>; 2] {
+        self.sources.map(|source| source.has_mark(IS_HELD))
+    }
+
+    pub fn hold(&self, own: Two, advected: Advected<Gpu, 2>) -> Advected<Gpu, 2> {
+        reservoir::unadvected(self.held(), own, advected)
+    }
+
+    /// It needs what [`Along::new`] and [`reservoir::drawn`] do.
+    pub fn draw(
+        &self,
+        s: &Scope,
+        (faces, own): (Driven<Gpu, 2>, Two),
+        (depths, crosswise): ([Two; 2], [[[Two; 2]; 2]; 2]),
+        kick: (&Kick, Two),
+    ) -> Driven<Gpu, 2> {
+        let both = |faces: Driven<Gpu, 2>| kept([faces.velocity, faces.most2]);
+        let new = floats(self.are_some.then_or(both(faces), || {
+            let along = Along::new(&s.constants, (self.held(), depths), crosswise);
+            both(reservoir::drawn(
+                &s.constants,
+                (reservoir::draws(self.held(), faces.velocity), faces),
+                (own, along),
+                kick,
+            ))
+        }));
+        Driven { velocity: new[0].and(new[2]), most2: new[1].and(new[3]), ..faces }
+    }
+
+    /// It needs the faces' `own` velocities, those `across` them, and those `in_line`.
+    pub fn enter(&self, faces: Driven<Gpu, 2>, [own, across]: [Two; 2], in_line: [Two; 2]) -> Driven<Gpu, 2> {
+        let velocity = found_if(self.are_some, faces.velocity, || {
+            let (source, is_forward) = (self.upwind(faces.velocity), faces.velocity.over(0.0));
+            let gained = is_forward.select(in_line[0], -in_line[1]) - own.abs();
+            let [east, south] =
+                [0, 1].map(|layer| source.nth(layer).has_mark(ENTERS[layer]).select(gained.nth(layer), 0.0));
+            let gains = east.and(south).over(0.0) & faces.velocity.abs().over(0.0);
+            gains.select(faces.velocity + gained.copysign(faces.velocity), faces.velocity)
+        });
+        let source = self.sources[0].nth(0).bits();
+        let turned = found_if(source.has(IS_SLANTED[0] | IS_SLANTED[1]), own.all(0.0), || {
+            let [_, slant] = floats(array!(given).at((source & PLACE) * CYCLE as u32, 2).read());
+            let [east, south] = IS_SLANTED.map(|flag| when(source.has(flag)).select(slant, 0.0));
+            across * east.and(south)
+        });
+        let is_turned = (turned * velocity).over(0.0);
+        Driven {
+            velocity: is_turned.select(turned, velocity),
+            most2: is_turned.select(f32::INFINITY, faces.most2),
+            ..faces
+        }
     }
 
     /// It needs the velocities `in_line`, and the `beds`.
     pub fn limit(&self, s: &Scope, faces: Driven<Gpu, 2>, in_line: [Two; 2], beds: [Two; 2]) -> Driven<Gpu, 2> {
         let most2 = found_if(self.are_some, faces.most2, || {
             let (source, is_forward) = (self.upwind(faces.velocity), faces.velocity.over(0.0));
-            let at_most = |most2: Two, energy| most2.min(momentum::critical2(&s.constants, energy));
-            let most2 = source.has_mark(IS_HELD).select(at_most(faces.most2, faces.depth), faces.most2);
             let (behind, fall) = (is_forward.select(in_line[0], -in_line[1]).max(0.0), beds[0] - beds[1]);
             let head = behind * behind * (0.5 / GRAVITY) as f32 + is_forward.select(fall, -fall).max(0.0);
-            (source.has_mark(IS_POURED) & faces.depth.over(0.0)).select(at_most(most2, faces.depth + head), most2)
+            let most2 = faces.most2.min(momentum::critical2(&s.constants, faces.depth + head));
+            (source.has_mark(IS_POURED) & faces.depth.over(0.0)).select(most2, faces.most2)
         });
         Driven { most2, ..faces }
     }
