@@ -16,11 +16,11 @@ def too_deep(monkeypatch):
     monkeypatch.syspath_prepend(ROOT / "bench")
     slants = importlib.import_module("flood_slants")
 
-    def errors(pixels, shape, name, *course, length_m=200):
+    def errors(pixels, shape, name, *course, length_m=200, cells=10):
         flow = slants.FLOWS[name]
         duration_s = flow.duration_s * length_m // 800
         monkeypatch.setitem(slants.FLOWS, name, flow._replace(length_m=length_m, duration_s=duration_s))
-        return slants.too_deep(Namespace(command=COMMAND, cells=10, pixels=pixels, noise_m=0), shape, name, *course)
+        return slants.too_deep(Namespace(command=COMMAND, cells=cells, pixels=pixels, noise_m=0), shape, name, *course)
 
     return errors
 
@@ -39,6 +39,28 @@ def test_a_channel_between_banks_has_its_normal_depth_in_a_bend(too_deep, pixels
 @pytest.mark.parametrize("degrees", [27, 44])
 def test_walls_whose_stairs_nearly_repeat_hold_no_water_back(too_deep, degrees):
     assert abs(too_deep(1, "walls", "concrete", degrees, length_m=500).if_long) < 5
+
+
+@pytest.mark.parametrize(
+    "case", [(1, "concrete", 10), (1, "concrete", 123), (1, "chute", 225), (1, "chute", 342), (4, "concrete", 19)]
+)
+def test_flood_walls_that_are_weirs_hold_no_water_back(too_deep, case):
+    assert abs(too_deep(case[0], "weirs", *case[1:]).if_long) < 5
+
+
+@pytest.mark.parametrize("degrees", [12, 110, 215, 315])
+def test_a_current_runs_along_a_drowned_step_as_along_a_wall(too_deep, degrees):
+    assert abs(too_deep(1, "berms", "concrete", degrees, length_m=120, cells=20).if_long) < 5
+
+
+@pytest.mark.parametrize(("degrees", "most"), [(18.43, 5), (26.57, 8), (225, 5)])
+def test_steep_banks_at_simple_ratios_of_cells_hold_little_water_back(too_deep, degrees, most):
+    assert abs(too_deep(1, "steep", "concrete", degrees).if_long) < most
+
+
+@known_issue
+def test_known_issue_steep_banks_at_two_cells_in_one_hold_water_back(too_deep):
+    assert abs(too_deep(1, "steep", "concrete", 26.57).if_long) < 5
 
 
 @pytest.mark.parametrize(
@@ -103,15 +125,14 @@ def test_a_level_in_whole_cells_along_the_grid_feeds_a_chute_its_critical_flow(p
     assert fed_by_a_level(0, pixels, middle_m) == pytest.approx(1, abs=0.05)
 
 
-@known_issue
 @pytest.mark.parametrize("case", [(160, 8), (250, 4), (0, 4, 28.8)])
-def test_known_issue_a_level_in_subgrid_cells_that_nodata_cuts_feeds_a_chute_too_little(case):
+def test_a_level_in_subgrid_cells_that_nodata_cuts_feeds_a_chute_its_critical_flow(case):
     assert fed_by_a_level(*case) == pytest.approx(1, abs=0.05)
 
 
-@known_issue
-def test_known_issue_a_level_at_a_slant_in_plain_cells_feeds_a_chute_too_much():
-    assert fed_by_a_level(118, 1) == pytest.approx(1, abs=0.05)
+@pytest.mark.parametrize("degrees", [8, 45, 118, 210])
+def test_a_level_at_a_slant_in_plain_cells_feeds_a_chute_its_critical_flow(degrees):
+    assert fed_by_a_level(degrees, 1) == pytest.approx(1, abs=0.05)
 
 
 @pytest.mark.parametrize(
