@@ -21,13 +21,16 @@ These are the greatest speeds in m/s of five towns.
 | 1.2 times its whole speed | 15.3 | 20.9 | 14.5 | 15.8 | 15.0 |
 | its whole speed | 13.9 | 13.5 | 11.3 | 15.0 | 15.0 |
 | and elsewhere the fastest crosswise face, not a sum | 13.9 | 13.4 | 11.3 | 15.0 | 10.8 |
-| **and a parallel face counts only if water comes from its side** | 11.8 | 8.4 | 9.5 | 9.7 | 10.8 |
+| and a parallel face counts only if water comes from its side | 11.8 | 8.4 | 9.5 | 9.7 | 10.8 |
+| **that whole speed everywhere, and away from lines at most the sum too** | 11.8 | 8.4 | 8.4 | 9.7 | 10.8 |
+
+The fastest crosswise face was too little. A river of four cells at 45° went from 9% too deep to 21%, and a narrow bridge lost half a percent. The last rule gives both back exactly.
 
 ## The fix
 
 No water is given more speed than the water that comes has. That takes the place of the measured factor: a diagonal current's whole speed is √2 times its part through a face anyway.
 The fastest of the 150 towns now has 12.4 m/s, and their mean fell from 9.5 to 8.8. Fifteen slanting chutes kept their depths to the percent. It is no proof that no jet is left.
 
-It costs five more instructions for each vector of faces. Every flood with a wet and a dry side changes a little.
+It costs a root and about 16 other instructions for each vector of faces, in every flood. A flood changes only where a gift was too great.
 
 **The test** is `test_a_dam_break_in_a_town_gains_no_energy_and_outruns_no_front`.
