@@ -128,3 +128,26 @@ def test_python_gets_names_and_dates_as_text():
     assert [*flood.readings["gauges"]["date"]] == ["2024-06-01T00:00:00", "2024-06-01T00:00:01"]
     assert [*flood.readings["gauges"]["name"]] == [1, 1]
     assert [*flood.readings["receptors"]["name"]] == [NAME]
+
+
+def test_a_report_is_made_only_from_the_files_that_the_run_wrote():
+    write_study()
+    out = solve("out", 60, STUDY.replace('"dug"', '"state"'))
+    for name in "base/receptors.csv", "base/max_depth.tif", "state/volume.json", "report.json":
+        whole = (out / name).read_bytes()
+        for damage in lambda file, part=whole[:-9]: file.write_bytes(part), Path.unlink:
+            damage(out / name)
+            done = report("out")
+            assert done.returncode == 2 and name in done.stderr
+        (out / name).write_bytes(whole)
+    assert report("out", "--member", "state").returncode == 0
+
+
+@pytest.mark.parametrize("members", ["", 'member = [{ name = "a" }, { name = "b" }]'])
+def test_a_page_goes_aside_with_the_results_that_it_shows(members):
+    write_study()
+    solve("out", 1, f"{CLOSED}rain_mm_h = 1\n{members}")
+    page = Path(report("out").stdout.strip()).read_bytes()
+    solve("out", 2, f"{CLOSED}rain_mm_h = 1\n{members}")
+    assert not Path("out/report.html").exists()
+    assert [file.read_bytes() for file in Path("out/ledgerline-replaced").rglob("report.html")] == [page]

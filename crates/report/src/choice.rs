@@ -1,8 +1,6 @@
 //! Which of a run's files go into its page, the most wanted first.
 
 use std::collections::BTreeSet;
-use std::path::Path;
-use std::{fs, io};
 
 use anyhow::{Result, bail};
 
@@ -30,24 +28,6 @@ pub fn path(folder: &str, name: &str) -> String {
     if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
 }
 
-/// The files of a folder and of its folders, in order. Earlier results and links to folders are left out.
-pub fn files_in(results: &Path) -> io::Result<Vec<String>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(results)? {
-        let (entry, mut inner) = (entry?, Vec::new());
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if !entry.file_type()?.is_dir() {
-            files.push(name);
-            continue;
-        } else if !name.starts_with("ledgerline") && !name.starts_with('.') {
-            inner = fs::read_dir(entry.path())?.collect::<io::Result<_>>()?;
-        }
-        files.extend(inner.iter().map(|it| path(&name, &it.file_name().to_string_lossy())));
-    }
-    files.sort();
-    Ok(files)
-}
-
 /// Where a map comes among the others, if it is one to show.
 fn rank_of_map(name: &str) -> Option<usize> {
     let name = name.strip_suffix(".tif")?;
@@ -59,8 +39,12 @@ fn rank_of_map(name: &str) -> Option<usize> {
 impl Choice {
     pub fn among(files: &[String], members: &[String]) -> Result<Self> {
         let files = Vec::from_iter(files.iter().map(|file| file.rsplit_once('/').unwrap_or(("", file))));
+        // Only a single flood keeps its state there. In an ensemble that is a name like any other.
+        let has_members = files.iter().any(|&(folder, name)| !folder.is_empty() && name == "volume.json");
         let is_a_result = |&&(folder, name): &&(&str, &str)| {
-            !folder.contains('/') && folder != "state" && (name == "volume.json" || rank_of_map(name).is_some())
+            !folder.contains('/')
+                && (has_members || folder != "state")
+                && (name == "volume.json" || rank_of_map(name).is_some())
         };
         let folders = Vec::from_iter(BTreeSet::from_iter(files.iter().filter(is_a_result).map(|(folder, _)| *folder)));
         if let Some(unknown) = members.iter().find(|name| folders.binary_search(&name.as_str()).is_err()) {

@@ -30,8 +30,8 @@ pub fn describe(raster: &Raster, ground: Option<(usize, usize)>) -> Value {
     })
 }
 
-/// Each pixel's low byte and then each one's high byte, and the value of 1. A pixel has the value of its cells that is furthest from 0,
-/// since a mean would hide a narrow river.
+/// Each pixel's low byte and then each one's high byte, and the value of 1. A pixel has the greatest value of its cells,
+/// since any other would hide a narrow river, or a rise beside a fall.
 pub fn shrunk(raster: &Raster, name: &str) -> Result<(Vec<u8>, f64)> {
     let (grid, step) =
         (raster.grid(), if name == "level_change.tif" || name == "flooded_share.tif" { 0.001 } else { 0.01 });
@@ -45,9 +45,7 @@ pub fn shrunk(raster: &Raster, name: &str) -> Result<(Vec<u8>, f64)> {
         let (cells, mut pixels) = (piece.refined(factor), vec![f64::NAN; piece.cells()]);
         for (row, values) in raster.read(cells).map_err(anyhow::Error::msg)?.chunks(cells.cols).enumerate() {
             for (pixel, values) in pixels[row / factor * piece.cols..].iter_mut().zip(values.chunks(factor)) {
-                *pixel = values
-                    .iter()
-                    .fold(*pixel, |most, &it| if most.is_nan() || it.abs() > most.abs() { it } else { most });
+                *pixel = values.iter().copied().fold(*pixel, f64::max);
             }
         }
         anyhow::Ok(Vec::from_iter(
@@ -68,11 +66,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_large_map_keeps_its_narrowest_river_and_its_greatest_fall() {
+    fn a_large_map_keeps_its_narrowest_river_and_a_rise_beside_a_fall() {
         let value = |row, col| {
             if col == 2500 {
                 1.2344
-            } else if row == 2600 {
+            } else if row == 2600 || col == 2501 {
                 -2.0
             } else if row < 2 {
                 f64::NAN

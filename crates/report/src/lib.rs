@@ -5,6 +5,7 @@
 
 mod choice;
 mod layers;
+mod listing;
 mod tables;
 
 use std::fs;
@@ -16,6 +17,7 @@ use ledgerline_flood_io::{Raster, ground_of_picture};
 use serde_json::{Value, json};
 
 use choice::Choice;
+use listing::Listing;
 
 const PAGE: &str = include_str!("page.html");
 const STYLE: &str = include_str!("page.css");
@@ -64,9 +66,11 @@ pub fn needs(files: &[String]) -> Vec<String> {
 
 /// The page for the results in a folder. It has the maps of some `members`, or of the first few if none is named.
 pub fn page(results: &Path, title: &str, members: &[String]) -> Result<String> {
-    let files = choice::files_in(results).with_context(|| format!("can't list {}", results.display()))?;
-    let choice = Choice::among(&files, members)?;
+    let listing = Listing::of(results)?;
+    let (files, report) = (&listing.files, &listing.report);
+    let choice = Choice::among(files, members)?;
     ensure!(!choice.folders.is_empty(), "{} has no results of a flood", results.display());
+    listing.check(results, &choice.files())?;
     let json = |file: &str| -> Result<Value> {
         let text = files
             .binary_search_by(|it| it.as_str().cmp(file))
@@ -113,11 +117,10 @@ pub fn page(results: &Path, title: &str, members: &[String]) -> Result<String> {
         }
     }
 
-    let report = json("report.json")?;
     let run = ["notes", "error", "provenance"].map(|key| (key.to_owned(), report[key].clone()));
     let index = json!({
         "title": title, "grid": grid, "folders": folders, "run": Value::from_iter(run),
-        "left_out": { "maps": maps_left_out, "tables": parcels.left_out },
+        "left_out": { "maps": maps_left_out, "tables": parcels.left_out, "not_fetched": listing.not_fetched },
     });
     parcels.all.push(pack(index.to_string().as_bytes()));
     let encode = |packed: &Vec<u8>| base64::engine::general_purpose::STANDARD.encode(packed);

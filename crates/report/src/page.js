@@ -48,6 +48,7 @@ function showAbout({ run: { notes, provenance }, left_out }) {
   const inputs = (provenance?.inputs ?? []).map(({ path, blake3 }) => `${path.split("/").at(-1)}, BLAKE3 ${blake3?.slice(0, 16)}…`);
   byId("about").replaceChildren(
     element("p", {}, `Solved with Ledgerline ${provenance?.release ?? ""}`.trim() + ". The figures here are rounded, and the run's files have them in full."),
+    left_out.not_fetched.length ? element("p", {}, `This page lacks what was not fetched: ${left_out.not_fetched.join(", ")}.`) : "",
     left_out.tables ? element("p", {}, `This page had no room for ${number(left_out.tables)} of the tables.`) : "",
     list("The solver's notes", notes ?? []),
     list("Input files", inputs),

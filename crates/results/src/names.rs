@@ -80,13 +80,15 @@ pub(crate) fn folders_of(files: &[impl AsRef<str>]) -> BTreeSet<&str> {
 }
 
 /// The files in which GIS programs cache a raster's overviews, mask and statistics. They would show them for any
-/// later raster of that name.
+/// later raster of that name. Likewise, the page of `ledgerline report` would pass for that of a later flood.
 pub(crate) fn sidecars(file: &str) -> impl Iterator<Item = String> {
     let after_name = [".ovr", ".aux.xml", ".msk", ".msk.ovr", ".ovr.aux.xml", ".aux", ".vat.dbf", ".vat.cpg"];
     let raster = file.rsplit_once('.').filter(|(_, kind)| matches!(*kind, "tif" | "tiff" | "png" | "asc" | "nc"));
-    raster.into_iter().flat_map(move |(stem, _)| {
+    let page = (file.rsplit('/').next() == Some("volume.json")).then(|| "report.html".to_owned());
+    let caches = raster.into_iter().flat_map(move |(stem, _)| {
         after_name.map(|end| format!("{file}{end}")).into_iter().chain([format!("{stem}.aux"), format!("{stem}.rrd")])
-    })
+    });
+    caches.chain(page)
 }
 
 /// Whether a sidecar has nothing but what a GIS program worked out from its raster. A mask or a table is somebody's work,

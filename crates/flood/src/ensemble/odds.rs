@@ -5,6 +5,7 @@
 //! numbers, so nothing depends on the order of the members.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use ledgerline::{Arg, Flow, Result, Tile};
@@ -16,6 +17,15 @@ use crate::Model;
 const LIST_MAX: usize = 256;
 /// The shortest period's rate is so many units.
 const UNITS: f64 = (1_u32 << 31) as f64;
+/// Where each class of depths begins, up to 30 km. A class spans just under 3% plus 8 mm, so the first [`LIST_MAX`] reach 480 m.
+static CLASSES_M: [f32; 400] = {
+    let (mut all, mut at) = ([f32::from_bits(1); 400], 1);
+    while at < all.len() {
+        all[at] = 1.0299 * all[at - 1] + 0.007_99;
+        at += 1;
+    }
+    all
+};
 
 /// An unused one is all zeros.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -47,27 +57,31 @@ impl Lists {
         Self { len: needed.clamp(1, LIST_MAX), are_exact: needed <= LIST_MAX }
     }
 
-    /// Depths with one key share an entry. It rises with the depth, and is above 0 for any water.
-    fn key(self, depth_m: f32) -> u32 {
-        // Each doubling of this has 32 keys, so those up to 64 m have 256.
-        let coarse = |depth_m: f32| (depth_m.min(63.0) + 0.25).to_bits() >> 18;
-        if self.are_exact || depth_m == 0.0 { depth_m.to_bits() } else { coarse(depth_m) }
+    /// The depths that share an entry with one that is above 0.
+    fn class(self, depth_m: f32) -> Range<f32> {
+        if self.are_exact {
+            return depth_m..depth_m.next_up();
+        }
+        let next = CLASSES_M.partition_point(|from_m| *from_m <= depth_m);
+        CLASSES_M[next - 1]..CLASSES_M.get(next).copied().unwrap_or(f32::INFINITY)
     }
 
+    /// The last entry of a full list also has the rates of all lesser depths.
     fn add(self, list: &mut [Entry], new: Entry) {
-        let key = self.key(new.depth_m);
-        let at = list.partition_point(|entry| self.key(entry.depth_m) > key);
-        match list.get_mut(at) {
-            Some(entry) if self.key(entry.depth_m) == key => {
-                *entry = Entry { depth_m: entry.depth_m.max(new.depth_m), rate: entry.rate.saturating_add(new.rate) };
-            }
-            Some(_) => {
-                let used = list.partition_point(|entry| entry.rate > 0).min(list.len() - 1);
-                list.copy_within(at..used, at + 1);
-                list[at] = new;
-            }
-            None => {}
+        let (class, last) = (self.class(new.depth_m), list.len() - 1);
+        let at = list.partition_point(|entry| entry.depth_m >= class.end).min(last);
+        let joined = |one: Entry, other: Entry| Entry {
+            depth_m: one.depth_m.max(other.depth_m),
+            rate: one.rate.saturating_add(other.rate),
+        };
+        if list[at].depth_m >= class.start {
+            list[at] = joined(list[at], new);
+            return;
         }
+        let (used, dropped) = (list.partition_point(|entry| entry.rate > 0).min(last), list[last]);
+        list.copy_within(at..used, at + 1);
+        list[at] = new;
+        list[last] = joined(list[last], dropped);
     }
 }
 
@@ -148,10 +162,17 @@ mod tests {
 
     #[test]
     fn lists_give_the_depths_of_all_members_sorted_in_any_order_and_stay_short() {
-        for (count, share, are_exact) in [(40, 0.1, true), (200, 0.001, true), (5000, 0.002, false)] {
+        for (count, share, are_exact, most_m) in [
+            (40, 0.1, true, 70.0),
+            (200, 0.001, true, 70.0),
+            (5000, 0.002, false, 70.0),
+            (5000, 0.002, false, 4.0),
+            (5000, 0.000_21, false, 400.0),
+            (5000, 0.002, false, 4000.0),
+        ] {
             let member = |at: u32| {
                 let [one, other] = [7919, 104_729].map(|by| ((at + 1) * by % 1009) as f32 / 1009.0);
-                Entry { depth_m: 0.001 + 70.0 * one.powi(8), rate: (UNITS * share * f64::from(0.2 + other)) as u32 }
+                Entry { depth_m: 0.001 + most_m * one.powi(8), rate: (UNITS * share * f64::from(0.2 + other)) as u32 }
             };
             let mut members = Vec::from_iter((0..count).map(member));
             let lists = Lists::for_rates(members.iter().map(|it| it.rate).collect());
@@ -166,7 +187,7 @@ mod tests {
             assert_eq!(bytemuck::cast_slice::<_, u8>(&list), bytemuck::cast_slice::<_, u8>(&list_of(&members)));
             for rate in [1.0, 0.9, 0.5, 0.1].map(|share| (share * UNITS) as u64) {
                 let (found, right) = (depth_m(&list, rate), depth_m(&members, rate));
-                let most = if are_exact { right } else { right + (right + 0.25) / 32.0 };
+                let most = if are_exact { right } else { 1.03 * right + 0.008 };
                 assert!(right <= found && found <= most, "{found} for {right}");
             }
         }
