@@ -112,8 +112,13 @@ impl Inputs {
 
     /// Whether `path` is a symbolic link on the way to some input.
     pub fn is_link(&self, path: &Path) -> bool {
-        let own = path.parent().zip(path.file_name()).map(|(folder, name)| self.real(folder).join(name));
-        own.is_some_and(|own| self.links_in(&own).next().is_some_and(|(link, _)| link == own))
+        self.read_link(path).is_some()
+    }
+
+    /// The text of such a link.
+    pub fn read_link(&self, path: &Path) -> Option<PathBuf> {
+        let own = self.real(path.parent()?).join(path.file_name()?);
+        self.links_in(&own).next().filter(|(link, _)| *link == own).map(|(_, text)| text.into())
     }
 
     /// The names in a folder that are inputs or lead to some, in order, and whether each is a folder.

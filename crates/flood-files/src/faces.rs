@@ -94,7 +94,12 @@ impl Grid {
         [(x - self.west) / self.cell_width, (self.north - y) / self.cell_height]
     }
 
-    /// The reverse of that, for messages.
+    /// The cell of such a point, which is on the grid or on its edge.
+    pub fn cell_holding(&self, [east, south]: Point) -> Cell {
+        Cell { row: (south as usize).min(self.rows - 1), col: (east as usize).min(self.cols - 1) }
+    }
+
+    /// Such a point on the map, for messages.
     pub fn place(&self, [east, south]: Point) -> String {
         format!("x = {:.1}, y = {:.1}", self.west + east * self.cell_width, self.north - south * self.cell_height)
     }

@@ -8,7 +8,7 @@ use std::ffi::OsString;
 use std::fs::{DirEntry, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use ledgerline_chunks::objects::{self, Object};
@@ -180,6 +180,14 @@ pub fn is_folder(path: &Path) -> bool {
 /// Whether an input is a symbolic link.
 pub fn is_link(path: &Path) -> bool {
     INPUTS.as_ref().map_or_else(|| path.is_symlink(), |inputs| inputs.is_link(path))
+}
+
+/// The file that a link leads to, or else the path itself.
+pub fn followed(path: &Path) -> PathBuf {
+    let text = |link: &Path| INPUTS.as_ref().map_or_else(|| link.read_link().ok(), |inputs| inputs.read_link(link));
+    // The system gives up after so many too.
+    let steps = std::iter::successors(Some(path.to_owned()), |link| Some(link.parent()?.join(text(link)?)));
+    steps.take(40).last().expect("it has the first")
 }
 
 /// The names in a folder, in order, and whether each is a folder. What is no folder has none.

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use crate::Window;
+
 /// The side of the squares by which segments are found.
 const SQUARE: f64 = 4.0;
 
@@ -50,6 +52,41 @@ pub fn crossing(path: [Point; 2], segment: [Point; 2]) -> Option<f64> {
     let aside = |[[x0, y0], [x1, y1]]: [Point; 2], [x, y]: Point| (x1 - x0) * (y - y0) - (y1 - y0) * (x - x0);
     let ([from, to], [first, last]) = (path.map(|end| aside(segment, end)), segment.map(|end| aside(path, end)));
     (from != to && from * to <= 0.0 && first * last <= 0.0).then(|| from / (from - to))
+}
+
+/// The shares of the way at which a path enters and leaves a box, by the method of Liang and Barsky. If it misses the box,
+/// the first is the greater.
+pub fn within([from, to]: [Point; 2], corners: [Point; 2]) -> [f64; 2] {
+    let (mut enters, mut leaves) = (0.0_f64, 1.0_f64);
+    for axis in 0..2 {
+        let [one, other] = corners.map(|corner| (corner[axis] - from[axis]) / (to[axis] - from[axis]));
+        if !one.is_nan() && !other.is_nan() {
+            (enters, leaves) = (enters.max(one.min(other)), leaves.min(one.max(other)));
+        }
+    }
+    [enters, leaves]
+}
+
+/// Places along a line that is in cells: its own points, and the middle of its way through each cell. Those outside a
+/// window are left out, and the others don't depend on it.
+pub fn samples(line: &[Point], window: Window) -> impl Iterator<Item = Point> {
+    let (cols, rows) = (window.col_range(), window.row_range());
+    let [low, high] = [[cols.start, rows.start], [cols.end, rows.end]].map(|corner| corner.map(|at| at as f64));
+    let middles = move |&[from, to]: &[Point; 2]| {
+        let [enters, leaves] = within([from, to], [low, high]);
+        let mut marks = vec![enters, leaves];
+        for axis in 0..2 {
+            let [first, last] = [from[axis].min(to[axis]).max(low[axis]), from[axis].max(to[axis]).min(high[axis])];
+            let sides = first.floor() as i64 + 1..last.ceil() as i64;
+            marks.extend(sides.map(|side| (side as f64 - from[axis]) / (to[axis] - from[axis])));
+        }
+        marks.retain(|share| (enters..=leaves).contains(share));
+        marks.sort_by(f64::total_cmp);
+        marks.dedup();
+        Vec::from_iter(marks.array_windows().map(|[start, end]| between(from, to, start.midpoint(*end))))
+    };
+    let is_inside = move |point: &Point| (0..2).all(|axis| (low[axis]..=high[axis]).contains(&point[axis]));
+    line.iter().copied().chain(line.array_windows().flat_map(middles)).filter(is_inside)
 }
 
 /// A segment of one of several lines.

@@ -11,7 +11,7 @@ pub use ledgerline_flood_files::files::read as read_input;
 pub use ledgerline_flood_files::{
     Cell, Edge, Error, FIRST_GROUP, Grid, Job, MemoryFile, Result, Window, gather, read_together,
 };
-use ledgerline_flood_files::{datums, extract, files, text, units};
+use ledgerline_flood_files::{datums, extract, files, text, units, words};
 pub use ledgerline_flood_rasters::all_cells;
 use ledgerline_flood_rasters::{raster, vector};
 pub use ledgerline_flood_series::{Series, Times};
@@ -26,5 +26,5 @@ pub use scenario::{
     Air, Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Frames, Gauge, Inflow, Initial,
     KeptState, LevelBoundary, LevelPoint, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Receptor, Receptors,
     Reduction, Region, Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid,
-    Trigger, Watched, Weir, Wind,
+    Trigger, Walls, Watched, Weir, Wind,
 };

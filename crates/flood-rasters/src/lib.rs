@@ -6,7 +6,7 @@ pub mod vector;
 mod whole;
 
 use ledgerline_flood_files::{
-    Cell, Error, Grid, Job, MemoryFile, Result, Window, datums, extract, files, gather, text, units, words,
+    Cell, Error, Grid, Job, MemoryFile, Result, Window, datums, extract, files, gather, plane, text, units, words,
 };
 use ledgerline_flood_series::markers;
 use raster::Raster;

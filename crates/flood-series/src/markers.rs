@@ -38,6 +38,11 @@ pub fn is_like_a_marker(value: f64) -> bool {
     NINES.iter().chain(&ENDS).any(|marker| *marker as f32 == value.abs() as f32)
 }
 
+/// Whether a number stands for a missing one, if there is no other to compare it with.
+pub fn is_marker_by_itself(value: f64) -> bool {
+    (is_like_a_marker(value) || GAUGE_MARKERS.contains(&(value as f32))) && (value > 99.9 || value <= -99.0)
+}
+
 /// Makes 0 of a value that is below it by less than `noise`. Packing, differencing and interpolating leave such values
 /// where a quantity is 0.
 pub fn without_noise(value: f64, noise: f64) -> f64 {
@@ -61,6 +66,8 @@ pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
     let plain =
         Vec::from_iter(points.iter().map(|point| point.value).filter(|value| !value.is_nan() && !is_marker(*value)));
     let most = plain.iter().copied().reduce(f64::max);
+    // Flows that may run either way pass through -77 or -99 as through any number.
+    let least = plain.iter().copied().fold(0.0, f64::min).max(quantity.range[0]);
     let mut sorted = plain.clone();
     sorted.sort_by(f64::total_cmp);
     let median = sorted.get(sorted.len() / 2).filter(|_| is_level);
@@ -77,12 +84,12 @@ pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
         let is_missing = is_suspect(value)
             && !(is_designed && value == 999.0)
             && match most {
-                None => value > 99.9 || value <= -99.0,
+                None => is_marker_by_itself(value),
                 // Loggers also write 0. A level may start from there, or end there, but doesn't drop to it and come back.
                 _ if value == 0.0 => around.has_dropped_out(unit),
                 // Many a river stands at 99 m.
                 _ if is_level => around.leaps_to(value, if value == 99.0 { 0.5 } else { 0.02 }),
-                _ if value < 0.0 => true,
+                _ if value < 0.0 => value < 2.0 * least || around.leaps_to(value, 0.02),
                 Some(most) if value > 99.9 => value > 2.0 * most || around.leaps_to(value, 0.5),
                 Some(most) => (value.fract() != 0.0 || is_in_inches) && value > 10.0 * most,
             };

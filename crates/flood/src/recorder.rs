@@ -35,14 +35,14 @@ impl Recorder {
         if self.is_due(time_s) { maps::write_snapshots(flow, &self.model, basin, time_s) } else { Ok(()) }
     }
 
-    /// Writes the tables and returns the maps to write, unless the last tally shows that they are nonsense.
+    /// Writes the tables and returns the maps to write and a note on them, unless the last tally shows that they are nonsense.
     pub fn finish(
         self,
         flow: &mut Flow,
         basin: &Basin,
         tally: &Tally,
         tables: &[(String, Readings)],
-    ) -> Result<Vec<Map>> {
+    ) -> Result<(Vec<Map>, Option<String>)> {
         let (scenario, volume) = (&self.model.scenario, tally.volume());
         let balances = volume.error_m3().abs() <= 1e-3 * (volume.initial_m3 + volume.rain_m3 + volume.inflow_m3);
         if !balances {
@@ -57,7 +57,7 @@ impl Recorder {
         }
         scenario.places().into_iter().for_each(|places| flow.write_file(&self.model.own("places.geojson"), places));
         let maps = maps::last(flow, &self.model, basin);
-        receptors::write(flow, &self.model, &maps).map(|()| maps)
+        receptors::write(flow, &self.model, &maps).map(|note| (maps, note))
     }
 }
 

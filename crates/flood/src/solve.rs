@@ -258,7 +258,7 @@ impl Solve {
         tally.stored_m3 += basin.pumps.gather(flow, "last")?.iter().map(|end| end.m3).sum::<f64>();
         basin.pipes.finish(flow, &mut tally)?;
         let tables = readings::gather(flow, &model, &basin)?;
-        let maps = recorder.finish(flow, &basin, &tally, &tables)?;
+        let (maps, of_receptors) = recorder.finish(flow, &basin, &tally, &tables)?;
         keeper.finish(flow, &basin, &clock, tables)?;
         write_stretches(flow, &model, &basin)?;
         let left = edges::report::notes(model.scenario.terrain.grid(), tally.outflow_m3.map(Sum::value), &tally.left);
@@ -274,6 +274,7 @@ impl Solve {
                 triggers::notes(&model.scenario),
                 drowned::notes(&model.scenario),
                 left,
+                Vec::from_iter(of_receptors),
                 model.edges.notes.clone(),
                 Vec::from_iter(limits.note(&model)),
                 Vec::from_iter(crate::gpu::note(&model, [tally.cell_updates, tally.gpu_cell_updates])),

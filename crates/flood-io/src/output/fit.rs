@@ -15,17 +15,26 @@ pub struct Observed {
     pub name: String,
     /// It may have gaps.
     pub series: Series,
+    /// It is only the greatest value, with no time, as a flood mark is.
+    pub is_a_peak: bool,
 }
 
 impl Observed {
     /// The rows of `fit.csv`, given the run's tables.
     pub fn fit(all: &[Observed], tables: &[(String, Readings)]) -> Rows {
-        let row = |Observed { file, name, series }: &Observed| {
+        let row = |Observed { file, name, series, is_a_peak }: &Observed| {
             let (_, table) = tables.iter().find(|(own, _)| own == file).expect("its table has been made");
             let column = table.names.iter().position(|own| own == name).expect("it has a column");
             let values = table.values[column * table.times_s.len()..].iter().map(|&value| f64::from(value));
             let read = table.times_s.iter().copied().zip(values).filter(|(_, value)| !value.is_nan());
-            (name.clone(), figures(&Vec::from_iter(read), series.points()).map(|it| it as f32).to_vec())
+            let figures = match is_a_peak {
+                true => {
+                    let error = read.fold(f64::NAN, |most, (_, value)| most.max(value)) - series.at(0.0);
+                    [1.0, error, f64::NAN, f64::NAN, f64::NAN, f64::NAN]
+                }
+                false => figures(&Vec::from_iter(read), series.points()),
+            };
+            (name.clone(), figures.map(|it| it as f32).to_vec())
         };
         Rows { headings: &HEADINGS, rows: all.iter().map(row).collect() }
     }

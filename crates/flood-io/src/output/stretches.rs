@@ -42,8 +42,8 @@ pub(super) fn collection(
     terrain: &Raster,
     more: Option<(&str, Value)>,
 ) -> Vec<u8> {
-    let crs = |code| json!({ "type": "name", "properties": { "name": format!("urn:ogc:def:crs:EPSG::{code}") } });
-    let keys = terrain.crs().epsg.map(|code| ("crs", crs(code))).into_iter().chain(more);
+    let crs = |name| json!({ "type": "name", "properties": { "name": name } });
+    let keys = terrain.crs().name().map(|name| ("crs", crs(name))).into_iter().chain(more);
     let keys = String::from_iter(keys.map(|(key, value)| format!("\"{key}\":{value},")));
     let features = Vec::from_iter(features.map(|feature| feature.to_string())).join(",\n");
     format!("{{\"type\":\"FeatureCollection\",{keys}\"features\":[\n{features}\n]}}\n").into_bytes()

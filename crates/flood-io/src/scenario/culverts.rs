@@ -130,8 +130,9 @@ impl Scenario {
                 (None, Some(width_m), Some(height_m)) => (Some(size("width_m", width_m)?), size("height_m", height_m)?),
                 _ => return Err(refuse("needs either `diameter_m`, or `width_m` and `height_m`")),
             };
-            let [from, to] = points(document, &grid, &what, &keys.line)?[..] else {
-                return Err(refuse("needs a `line` of two points, one for each end"));
+            let line = points(document, &grid, &what, &keys.line)?;
+            let [from, .., to] = line[..] else {
+                return Err(refuse("needs a `line` of two points or more, from one end to the other"));
             };
             let cell = |[x, y]: [f64; 2]| {
                 self.cell_for([x, y]).map_err(|fault| refuse(&format!("has an end at x = {x}, y = {y}, which {fault}")))
@@ -140,7 +141,8 @@ impl Scenario {
             if ends[0] == ends[1] {
                 return Err(refuse("has both ends in one cell. Put one on each side of the embankment"));
             }
-            let (invert_m, length_m) = (keys.invert_m, distance(from, to) * grid.unit_m);
+            let (invert_m, length_m) =
+                (keys.invert_m, line.array_windows().map(|&[from, to]| distance(from, to)).sum::<f64>() * grid.unit_m);
             for invert_m in invert_m.into_iter().flatten() {
                 document.within(table, "invert_m", invert_m, LEVEL.range[0]..=LEVEL.range[1])?;
             }

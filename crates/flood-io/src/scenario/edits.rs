@@ -6,16 +6,16 @@ use serde::Deserialize;
 use toml::{Spanned, Value};
 
 use super::document::Number;
-use super::features::LayerName;
+use super::features::{Kept, LayerName};
 use super::inputs::Inputs;
 use crate::extract::Extract;
 use crate::table::LEVEL;
-use crate::vector::{Kind, Layer, Points, Polygons};
+use crate::vector::{Index, Kind, Layer, Points, Polygons};
 use crate::{Grid, Raster, Result, Window};
 
 const WIDTH_MAX_M: f64 = 100_000.0;
 
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct EditKeys {
     shape: Option<Spanned<Value>>,
@@ -31,6 +31,12 @@ pub(super) struct EditKeys {
 enum Drawn {
     One(Vec<[f64; 2]>),
     Several(Vec<Vec<[f64; 2]>>),
+}
+
+/// A flood's edits in their order.
+pub(super) struct Edits {
+    all: Vec<Edit>,
+    index: Index,
 }
 
 struct Edit {
@@ -81,8 +87,14 @@ impl Inputs<'_> {
         if tables.is_empty() {
             return Ok(pixels);
         }
-        let edits = tables.iter().map(|table| self.edit(table, &pixels)).collect::<Result<Vec<_>>>()?;
-        Ok(pixels.then(move |window, heights| edits.iter().try_for_each(|edit| edit.apply(window, heights))))
+        let read = |inputs: &mut Self| {
+            let all = tables.iter().map(|table| inputs.edit(table, &pixels)).collect::<Result<Vec<_>>>()?;
+            Ok(Edits { index: Index::of(all.iter().map(|edit| edit.shapes.as_deref())), all })
+        };
+        let edits = self.once(|vectors| &mut vectors.edits, format!("{tables:?}"), read)?;
+        Ok(pixels.then(move |window, heights| {
+            edits.index.near(window).into_iter().try_for_each(|place| edits.all[place].apply(window, heights))
+        }))
     }
 
     fn edit(&mut self, table: &Spanned<EditKeys>, pixels: &Raster) -> Result<Edit> {
@@ -112,7 +124,10 @@ impl Inputs<'_> {
         let name = match at.get_ref() {
             Value::String(file) => LayerName { file: file.clone(), layer: None, skip: Vec::new() },
             keys @ Value::Table(_) => self.keys(at, keys, "shape")?,
-            points => return Ok(drawn(points, width_m, grid).map_err(refuse)?.into()),
+            points => {
+                let draw = |_: &mut Self| drawn(points, width_m, grid).map_err(refuse);
+                return self.once(|vectors| &mut vectors.drawn, format!("{points} {width_m:?}"), draw);
+            }
         };
         let Some(width_m) = width_m else {
             let polygons = self.polygons((at, "shape"), (&name.file, name.layer, name.skip), None, pixels);
@@ -120,7 +135,9 @@ impl Inputs<'_> {
         };
         self.laid(format!("strips {:?}", (&name, width_m)), |inputs| {
             let mut layer = Layer::default();
-            for feature in inputs.features((at, "shape"), &name, (&["name".to_owned()], 0), (grid, false))? {
+            for feature in
+                inputs.features((at, "shape"), &name, (&["name".to_owned()], 0), (grid, Kept::OnTerrain))?.all
+            {
                 for (kind, parts) in &feature.shapes {
                     match kind {
                         Kind::Polygon | Kind::Outline => layer.add_area(parts, None),

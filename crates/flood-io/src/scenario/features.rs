@@ -6,6 +6,7 @@ use serde::Deserialize;
 use toml::de::{DeArray, DeTable, DeValue, ValueDeserializer};
 use toml::{Spanned, Table, Value};
 
+use super::attributes::{Attributes, Units, is_any_under};
 use super::culverts::CulvertKeys;
 use super::document::{Document, GaugeKeys, InflowKeys, SectionKeys, WeirKeys};
 use super::edges::{BoundaryKeys, LevelKeys};
@@ -15,7 +16,7 @@ use super::line_files::joined;
 use super::structures::{BridgeKeys, PumpKeys};
 use crate::extract::append;
 use crate::vector::{Feature, Kind, Points, Request, Skip};
-use crate::{Error, Grid, Result};
+use crate::{Error, Grid, Raster, Result};
 
 /// The most tables that one layer may stand for.
 const FEATURES_MAX: usize = 200_000;
@@ -63,8 +64,9 @@ struct LayerKeys {
     layer: Option<String>,
     #[serde(default)]
     skip: Vec<Skip>,
-    /// That of its lines' heights.
-    unit: Option<String>,
+    /// Those of its attributes, and of its lines' heights.
+    unit: Option<Units>,
+    missing: Option<Vec<f64>>,
     /// The attribute that has each key, or a list or a table of those.
     #[serde(default)]
     fields: Table,
@@ -78,6 +80,21 @@ pub(super) struct Features {
     pub all: Vec<Feature>,
     /// How many more are off the terrain.
     left_out: usize,
+    /// How many more have no geometry.
+    nowhere: usize,
+    /// The size of the unit that its file states for heights.
+    pub stated_m: Option<f64>,
+}
+
+/// Which of a layer's features are kept.
+#[derive(Clone, Copy)]
+pub(super) enum Kept<'a> {
+    /// All of them. One with no geometry is refused.
+    All,
+    /// Those on the terrain.
+    OnTerrain,
+    /// Those that also touch a value of this raster.
+    Inside(&'a Raster),
 }
 
 /// The tables that a layer stands for, as TOML, each with its feature's number.
@@ -144,21 +161,29 @@ fn placed_at<'a>(value: DeValue<'a>, span: &std::ops::Range<usize>) -> Spanned<D
 }
 
 impl Inputs<'_> {
-    /// Reads the layers of a scenario's tables, unless an earlier member has the same.
-    pub fn tables_of_layers(&mut self, scenario: &DeTable, grid: &Grid) -> Result<Written> {
+    /// Reads the layers of a scenario's tables, unless an earlier member has the same. The `domain` is NaN outside it.
+    pub fn tables_of_layers(&mut self, scenario: &DeTable, grid: &Grid, domain: Option<&Raster>) -> Result<Written> {
         let mut written = Vec::new();
         for (sort, table) in layers(scenario) {
             let value = Value::deserialize(ValueDeserializer::from(table.clone()));
             let value = value.map_err(|error| self.document.error(table, error.message()))?;
             let name = format!("{} {value}", sort.name);
             let at = Spanned::new(layer_of(table).expect("it was chosen for that").span(), value);
-            written.push(self.once(|vectors| &mut vectors.tables, name, |it| it.tables_of_layer(sort, &at, grid))?);
+            let kept = match domain {
+                _ if sort.is_open => Kept::All,
+                // An edit may reach into it from outside.
+                Some(domain) if sort.name != "edit" => Kept::Inside(domain),
+                _ => Kept::OnTerrain,
+            };
+            let read = |inputs: &mut Self| inputs.tables_of_layer(sort, &at, (grid, kept));
+            written.push(self.once(|vectors| &mut vectors.tables, name, read)?);
         }
         Ok(Written(written))
     }
 
-    fn tables_of_layer(&mut self, sort: &Sort, at: &Spanned<Value>, grid: &Grid) -> Result<Tables> {
-        let LayerKeys { file, layer, skip, unit, mut fields, defaults } = self.keys(at, at.get_ref(), sort.name)?;
+    fn tables_of_layer(&mut self, sort: &Sort, at: &Spanned<Value>, (grid, kept): (&Grid, Kept)) -> Result<Tables> {
+        let LayerKeys { file, layer, skip, unit, missing, mut fields, defaults } =
+            self.keys(at, at.get_ref(), sort.name)?;
         let own = Vec::from_iter((sort.keys)().iter().copied().filter(|key| !OF_THE_PLACE.contains(key)));
         if let Some(key) = fields.keys().chain(defaults.keys()).find(|key| !own.contains(&key.as_str())) {
             let what = format_args!("a [[{}]] with a `file` has no key {key:.60?}. Choose from {own:?}", sort.name);
@@ -173,42 +198,47 @@ impl Inputs<'_> {
         let needed = attributes.len();
         own.iter().for_each(|&key| _ = add_attributes(fields.entry(key).or_insert(key.into()), &mut attributes));
         let name = LayerName { file, layer, skip };
-        let features = self.features((at, sort.name), &name, (&attributes, needed), (grid, sort.is_open))?;
+        let Features { all: features, stated_m, .. } =
+            self.features((at, sort.name), &name, (&attributes, needed), (grid, kept))?;
         if features.len() > FEATURES_MAX {
             let what = format_args!("it has {} features on the terrain, and may have {FEATURES_MAX}", features.len());
             return Err(self.document.error(at, what));
         }
 
-        let mut tables = Vec::new();
+        let (mut tables, mut reader) = (Vec::new(), Attributes::new(self, (at, sort.name), (unit, missing), stated_m)?);
         for feature in features {
             let attribute =
                 |name: &str| feature.values[attributes.iter().position(|it| it.eq_ignore_ascii_case(name))?].as_deref();
             let mut keys = defaults.clone();
-            fields.iter().for_each(|(key, field)| fill_in(&mut keys, (key, field), &attribute));
+            let mut read = |key: &str, name: &str| {
+                attribute(name).map_or(Ok(None), |text| reader.value(self, &feature, key, (name, text)))
+            };
+            fields.iter().try_for_each(|entry| fill_in(&mut keys, entry, &mut read))?;
             if ["gauge", "section"].contains(&sort.name) {
                 keys.entry("name").or_insert(format!("{} {}", sort.name, feature.number).into());
             }
             let at = Spanned::new(self.document.span_of_feature(at, feature.number), at.get_ref());
             let slopes = keys.get("crest_m").is_some_and(Value::is_str);
-            let unit_m = if slopes { self.unit_of_heights(&at, unit.as_deref(), r#" unit = "?""#)? } else { f64::NAN };
+            let unit_m = if slopes { reader.unit_of_points(self)? } else { f64::NAN };
             let places = places(sort, &feature, (grid, unit_m)).map_err(|what| self.document.error(&at, what))?;
             for (place, is_area) in places {
                 let others = keys.clone().into_iter().filter(|(key, _)| !(is_area && key == "width_m"));
                 tables.push((feature.number, Value::Table(others.chain(place).collect()).to_string()));
             }
         }
-        Ok(tables)
+        reader.finish(self).map(|()| tables)
     }
 
-    /// A layer's features with some `attributes`, of which it must have the first so many. Those that are off the terrain
-    /// are left out with a note, unless it `keeps_all`.
+    /// A layer's features with some `attributes`, of which it must have the first so many. Those that are not `kept`
+    /// are counted in a note.
     pub fn features(
         &mut self,
         (at, key): (&Spanned<Value>, &str),
         name: &LayerName,
         (attributes, needed): (&[String], usize),
-        (grid, keeps_all): (&Grid, bool),
-    ) -> Result<Vec<Feature>> {
+        (grid, kept): (&Grid, Kept),
+    ) -> Result<Features> {
+        let keeps_all = matches!(kept, Kept::All);
         let (path, layer, skip) = (self.file(at, key, &name.file)?, name.layer.clone(), name.skip.clone());
         let request = Request { path, layer, skip, property: None, fields: attributes.to_vec(), wants_lines: true };
         let read = |inputs: &mut Self| {
@@ -219,21 +249,36 @@ impl Inputs<'_> {
                 let known = layer.properties();
                 return Err(refuse(format!("it has no attribute {:.60?}. It has: {known}", attributes[lacking])));
             }
+            if let Some(number) = layer.nowhere.first().filter(|_| keeps_all) {
+                return Err(refuse(format!("feature {number} has no geometry. Give it its place, or delete it")));
+            }
             let placed = layer.placed_features(&ground, grid, keeps_all);
-            let (all, left_out) = placed.map_err(|what| refuse(format!("{what}. {convert}")))?;
+            let (mut all, mut left_out) = placed.map_err(|what| refuse(format!("{what}. {convert}")))?;
+            if let Kept::Inside(domain) = kept {
+                for feature in std::mem::take(&mut all) {
+                    match is_any_under(&feature, domain, |_| true)? {
+                        Some(_) => all.push(feature),
+                        None => left_out += 1,
+                    }
+                }
+            }
             if all.is_empty() {
                 return Err(refuse(format!("no feature is on the terrain, which spans {}. {convert}", grid.extent())));
             }
-            Ok(append(Vec::new(), &Features { all, left_out }))
+            Ok(append(
+                Vec::new(),
+                &Features { all, left_out, nowhere: layer.nowhere.len(), stated_m: layer.unit_of_heights_m },
+            ))
         };
-        let extract = self.extract(format!("features {:?}", (name, attributes, needed, keeps_all)), read);
+        let extract = self.extract(format!("features {:?}", (key, name, attributes, needed, keeps_all)), read);
         let extract = extract.map_err(|error| self.document.error(at, format_args!("`{key}`: {error}")))?;
-        let Features { all, left_out } = extract.value(0..extract.len());
-        if left_out > 0 {
-            self.notes
-                .push(format!("`{key}` leaves out the features of {} that are off the terrain: {left_out}", name.file));
+        let features: Features = extract.value(0..extract.len());
+        for (count, why) in [(features.left_out, "are off the terrain"), (features.nowhere, "have no geometry")] {
+            self.notes.extend(
+                (count > 0).then(|| format!("`{key}` leaves out the features of {} that {why}: {count}", name.file)),
+            );
         }
-        Ok(all)
+        Ok(features)
     }
 }
 
@@ -250,42 +295,38 @@ fn add_attributes(field: &Value, all: &mut Vec<String>) -> bool {
     }
 }
 
-/// Gives a key the value of its field, unless the feature has none there.
-fn fill_in<'a>(keys: &mut Table, (key, field): (&String, &Value), attribute: &impl Fn(&str) -> Option<&'a str>) {
-    let value = |field: &Value| Some(typed(key, attribute(field.as_str()?)?));
-    match field {
+/// Gives a key the value of its field, unless the feature has none there. `read` takes a key and an attribute's name.
+fn fill_in(
+    keys: &mut Table,
+    (key, field): (&String, &Value),
+    read: &mut impl FnMut(&str, &str) -> Result<Option<Value>>,
+) -> Result<()> {
+    let mut value = |field: &Value| field.as_str().map_or(Ok(None), |name| read(key, name));
+    let own = match field {
         // A list that lacks some of its values is then refused for its length.
         Value::Array(fields) => {
-            let values = Vec::from_iter(fields.iter().filter_map(value));
-            keys.extend((!values.is_empty()).then(|| (key.clone(), values.into())));
+            let values = fields.iter().filter_map(|field| value(field).transpose()).collect::<Result<Vec<_>>>()?;
+            (!values.is_empty()).then(|| values.into())
         }
-        // A table's defaults count only for the features that have some of its keys.
         Value::Table(fields) => {
             let mut own = Table::new();
-            fields.iter().for_each(|entry| fill_in(&mut own, entry, attribute));
-            let defaults = keys.remove(key).and_then(|it| it.try_into::<Table>().ok()).unwrap_or_default();
-            keys.extend(
-                (!own.is_empty()).then(|| (key.clone(), Value::Table(defaults.into_iter().chain(own).collect()))),
-            );
+            fields.iter().try_for_each(|entry| fill_in(&mut own, entry, read))?;
+            (!own.is_empty()).then(|| own.into())
         }
-        _ => keys.extend(value(field).map(|value| (key.clone(), value))),
-    }
-}
-
-/// An attribute's text as the value of a key. A GIS may keep a number or a flag as text, and a name as a number.
-fn typed(key: &str, text: &str) -> Value {
-    let lower = text.to_lowercase();
-    match key {
-        "name" => text.into(),
-        "kind" => lower.into(),
-        "flap" if ["1", "true", "t", "yes", "y"].contains(&&*lower) => true.into(),
-        "flap" if ["0", "false", "f", "no", "n"].contains(&&*lower) => false.into(),
-        _ => match text.parse::<f64>() {
-            Ok(number) if number.fract() == 0.0 && number.abs() < 1e15 => (number as i64).into(),
-            Ok(number) => number.into(),
-            Err(_) => text.into(),
-        },
-    }
+        _ => value(field)?,
+    };
+    // The layer's table of keys holds for each feature that has some of them, or names a file.
+    let merged = match (keys.remove(key), own) {
+        (Some(Value::Table(all)), Some(Value::Table(own))) => Some(Table::from_iter(all.into_iter().chain(own)).into()),
+        (Some(Value::Table(mut all)), Some(file @ Value::String(_))) => {
+            all.remove("files");
+            all.insert("file".to_owned(), file);
+            Some(all.into())
+        }
+        (default, own) => own.or(default.filter(|_| !field.is_table())),
+    };
+    keys.extend(merged.map(|value| (key.clone(), value)));
+    Ok(())
 }
 
 /// The keys of the place of each table that a feature stands for, and whether that is an edit's polygon.
@@ -315,6 +356,10 @@ fn places(sort: &Sort, feature: &Feature, (grid, unit_m): (&Grid, f64)) -> Resul
             Ok(areas.map(|(_, rings)| (shape(rings), true)).chain(lines.map(|it| (shape(&it), false))).collect())
         }
         [] if !has("line") => Err(format!("it is no point, which a [[{name}]] must be")),
+        // A ring crosses a river twice, and ends where it starts.
+        [] if ["bridge", "section", "culvert", "pump"].contains(&name) && !parts(Kind::has_an_area).is_empty() => {
+            Err(format!("it is a polygon, which a [[{name}]] can't be. Draw it as a line"))
+        }
         [] => {
             let lines = joined(others, grid)?;
             // Any other table would count twice.

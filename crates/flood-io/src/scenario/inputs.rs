@@ -17,6 +17,7 @@ use std::sync::Arc;
 use ledgerline::Flow;
 use ledgerline_chunks::Extracts;
 use serde::de::DeserializeOwned;
+use toml::de::ValueDeserializer;
 use toml::{Spanned, Value};
 
 pub(super) use self::rasters::{Pixels, RasterKeys, names_files};
@@ -222,7 +223,8 @@ impl<'a> Inputs<'a> {
     /// The keys of a `{ ... }` value.
     pub fn keys<T: DeserializeOwned>(&self, at: &Spanned<Value>, value: &Value, key: &str) -> Result<T> {
         let refuse = |error: toml::de::Error| self.document.error(at, format_args!("`{key}`: {}", error.message()));
-        value.clone().try_into().map_err(refuse)
+        // Converting the value itself would turn its dates into text.
+        ValueDeserializer::parse(&value.to_string()).and_then(T::deserialize).map_err(refuse)
     }
 
     /// The file that a key names.

@@ -56,18 +56,21 @@ impl Scenario {
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
         let mut inputs = Inputs::new(document, (shared, flow), keys.start.as_ref(), duration_s)?;
         let (pixels, cells) = inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?;
-        let layers = inputs.tables_of_layers(table.get_ref(), pixels.grid())?;
-        if !layers.is_empty() {
-            keys = document.keys(layers.put_in(document, table))?;
-        }
+        let named = keys.terrain.clone();
         let in_cells = |inputs: &Inputs, pixels: Raster| match cells {
-            Cells::Means(cell_m) => inputs.in_cells(&keys.terrain, pixels, cell_m),
+            Cells::Means(cell_m) => inputs.in_cells(&named, pixels, cell_m),
             Cells::Pixels | Cells::Subgrid(_) => Ok(pixels),
         };
         inputs.pixels = Some(pixels.clone());
-        let edited = inputs.edited(pixels.clone(), &keys.edit)?;
-        let (terrain, mut scenario) =
-            (in_cells(&inputs, pixels)?, Scenario::new(in_cells(&inputs, edited)?, duration_s));
+        let terrain = in_cells(&inputs, pixels.clone())?;
+        let everywhere = terrain.derived(|_, window| Ok(vec![0.0; window.cells()]));
+        let domain = keys.domain.as_ref().map(|at| inputs.clipped(at, everywhere)).transpose()?;
+        let layers = inputs.tables_of_layers(table.get_ref(), pixels.grid(), domain.as_ref())?;
+        if !layers.is_empty() {
+            keys = document.keys(layers.put_in(document, table))?;
+        }
+        let edited = inputs.edited(pixels, &keys.edit)?;
+        let mut scenario = Scenario::new(in_cells(&inputs, edited)?, duration_s);
         if let Some(domain) = &keys.domain {
             scenario.unclipped_terrain = Some(scenario.terrain.clone());
             scenario.terrain = inputs.domain(domain, scenario.terrain)?;

@@ -1,5 +1,6 @@
 //! A scenario: the terrain, the water that enters it, and what to record.
 
+mod attributes;
 mod checking;
 mod culverts;
 mod document;
@@ -18,6 +19,7 @@ mod load;
 mod matrix;
 mod members;
 mod mouths;
+mod open_ground;
 mod polygons;
 mod pools;
 mod receptors;
@@ -43,6 +45,7 @@ pub use level_points::LevelPoint;
 pub use lines::{Breach, Cutter, Face, Opening, Section, Share, Trigger, Watched, Weir};
 pub use matrix::{Reduction, Statistic};
 pub use members::Member;
+pub use open_ground::Walls;
 pub use pools::{Depths, Region};
 pub use receptors::{Receptor, Receptors};
 pub use results::{MapKind, Snapshot};

@@ -20,6 +20,8 @@ pub(super) struct Vectors {
     pub lines: HashMap<Request, Arc<Layer>>,
     polygons: HashMap<String, Arc<Polygons>>,
     pub tables: Known<super::features::Tables>,
+    pub edits: Known<super::edits::Edits>,
+    pub drawn: Known<Polygons>,
     pub receptors: Known<super::Receptors>,
 }
 
@@ -47,15 +49,15 @@ pub(super) struct Classes {
 }
 
 impl Inputs<'_> {
-    /// The terrain, with nodata in each cell whose centre is in no polygon.
-    pub fn domain(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
+    /// A raster on the terrain's cells, with nodata in each whose centre is in no polygon of the domain.
+    pub fn clipped(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
         let LayerName { file, layer, skip } = match at.get_ref() {
             Value::String(file) => LayerName { file: file.clone(), layer: None, skip: Vec::new() },
             Value::Table(_) => self.keys(at, at.get_ref(), "domain")?,
             _ => return Err(self.document.error(at, r#"`domain` takes a file of polygons, such as "catchment.shp""#)),
         };
         let polygons = self.polygons((at, "domain"), (&file, layer, skip), None, &terrain)?;
-        let clipped = terrain.derived(move |terrain, window| {
+        Ok(terrain.derived(move |terrain, window| {
             let (mut runs, mut heights) = (Vec::new(), vec![f64::NAN; window.cells()]);
             polygons.paint(window, |run, _| runs.extend(Some(run).filter(|run| !run.is_empty())));
             // The terrain's files are not read for a window that is outside.
@@ -64,7 +66,12 @@ impl Inputs<'_> {
                 runs.into_iter().for_each(|run| heights[run.clone()].copy_from_slice(&all[run]));
             }
             Ok(heights)
-        });
+        }))
+    }
+
+    /// The same for the terrain itself.
+    pub fn domain(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
+        let clipped = self.clipped(at, terrain)?;
         let fix = "Check that it is the right file, and that its coordinate system is right";
         let what = format_args!("`domain` holds the centre of no cell that has a height. {fix}");
         self.requirements.push(Requirement::of_any_cell(&clipped, |it| !it.is_nan(), self.document.error(at, what)));

@@ -5,16 +5,24 @@ use std::sync::Arc;
 use serde::Deserialize;
 use toml::{Spanned, Value};
 
-use super::features::LayerName;
-use super::inputs::Inputs;
+use super::attributes::{Attributes, FLOOR, Units, is_any_under};
+use super::features::{Features, Kept, LayerName};
+use super::inputs::{Inputs, number};
+use super::lines::LEAP_M;
+use super::lines::plane::{Point, samples};
+use super::open_ground::{OpenGround, Walls};
+use super::{Requirement, Scenario, sides};
 use crate::extract::Extract;
-use crate::vector::{Kind, Layer, Polygons, Skip};
+use crate::table::LEVEL;
+use crate::vector::{Feature, Kind, Layer, Polygons, Skip};
 use crate::{Cell, Grid, Raster, Result, Window};
 
 const KEY: &str = "receptors";
 const RECEPTORS_MAX: usize = 2_000_000;
 /// A place on a roof or on nodata takes the nearest open ground, within so many metres and cells.
-const REACH: (f64, usize) = (50.0, 100);
+const REACH: (f64, usize) = (50.0, 500);
+/// So many floors show whether they are heights on the terrain's datum.
+const FLOORS_COMPARED: usize = 1000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +35,8 @@ struct ReceptorKeys {
     name: Option<String>,
     floor: Option<String>,
     /// That of the floors.
-    unit: Option<String>,
+    unit: Option<Units>,
+    missing: Option<Vec<f64>>,
 }
 
 /// A house or a point.
@@ -36,9 +45,10 @@ pub struct Receptor {
     pub name: String,
     /// The height of its floor, or NaN.
     pub floor_m: f64,
-    /// The cells of its points, and of its lines' and rings' corners.
-    corners: Vec<Cell>,
+    /// Its lines, its rings and each of its points, in cells. They may be off the grid.
+    lines: Vec<Vec<Point>>,
     is_a_point: bool,
+    has_an_area: bool,
 }
 
 /// A layer of those, on the grid of the maps.
@@ -52,50 +62,67 @@ pub struct Receptors {
 }
 
 impl Receptors {
-    /// The cells that may give one its level.
-    pub fn around(&self, place: usize) -> Window {
-        Window::around(self.all[place].corners.iter().copied()).grown(self.reach)
+    /// How far from its own cell a place may be taken, to be on its own side of a weir.
+    fn shift(scenario: &Scenario) -> usize {
+        (sides::REACH + 1) * scenario.subgrid.as_ref().map_or(1, |subgrid| subgrid.side)
     }
 
-    /// For those at some `places`, the greatest of a window's `levels` under or beside each, or minus infinity.
-    pub fn levels(&self, terrain: &Raster, places: &[usize], window: Window, levels: &[f32]) -> Result<Vec<f32>> {
-        let (near, seen) = (window.grown(self.reach), window.grown(2 * self.reach));
-        let mut is_open = Vec::from_iter(terrain.read(seen)?.iter().map(|height| !height.is_nan()));
-        self.roofs.iter().for_each(|roofs| roofs.paint(seen, |run, _| is_open[run].fill(false)));
-        let index = |of: Window, row: isize, col: isize| {
-            let is_inside = of.row_range().contains(&row) && of.col_range().contains(&col);
-            is_inside.then(|| (row - of.row) as usize * of.cols + (col - of.col) as usize)
+    /// How many cells from a receptor's own its level may come from.
+    pub fn rim(&self, scenario: &Scenario) -> usize {
+        self.reach + Self::shift(scenario)
+    }
+
+    /// Windows of a grid that hold all of one's cells.
+    pub fn under(&self, place: usize, grid: &Grid) -> Vec<Window> {
+        let Receptor { lines, has_an_area, .. } = &self.all[place];
+        let around = |points: &[Point]| Window::around(points.iter().map(|&point| grid.cell_holding(point)));
+        let legs = lines.iter().flat_map(|line| line.windows(line.len().min(2)));
+        if *has_an_area { vec![around(&lines.concat())] } else { legs.map(around).collect() }
+    }
+
+    /// For those at some `places`, in order, the greatest of a window's levels under or beside each. That is minus
+    /// infinity if it is dry, and NaN if it has no open ground near the window. Where `levels` has none, it is dry.
+    pub fn levels(
+        &self,
+        (scenario, terrain, walls): (&Scenario, &Raster, &Walls),
+        places: &[usize],
+        (window, levels): (Window, &[f32]),
+    ) -> Result<Vec<f32>> {
+        let (grid, shift) = (terrain.grid(), Self::shift(scenario));
+        let corners = |it: Window| {
+            [(0, 0), (it.rows - 1, it.cols - 1)]
+                .map(|(down, east)| Cell { row: it.row as usize + down, col: it.col as usize + east })
         };
-        // The greatest level in the smallest square round a cell that has open ground, and reaches `least` cells or more.
-        let level_at = |row: isize, col: isize, least: isize| {
-            let mut found = None;
-            for by in 0..=self.reach as isize {
-                let rows = (-by..=by).flat_map(|along| [[-by, along], [by, along], [along, -by], [along, by]]);
-                let open = rows
-                    .map(|[down, east]| (row + down, col + east))
-                    .filter(|&(row, col)| index(seen, row, col).is_some_and(|at| is_open[at]));
-                let own = open.map(|(row, col)| index(window, row, col).map_or(f32::NEG_INFINITY, |at| levels[at]));
-                found = own.chain(found).reduce(f32::max);
-                if found.is_some() && by >= least {
-                    break;
-                }
-            }
-            found.unwrap_or(f32::NEG_INFINITY)
+        let theirs = Window::around(places.iter().flat_map(|&place| self.under(place, grid)).flat_map(corners));
+        let near = window.grown(self.reach).overlap(theirs.grown(shift)).and_then(|near| near.overlap(grid.window()));
+        let Some(near) = near else { return Ok(vec![f32::NAN; places.len()]) };
+        let [seen, drawn] =
+            [self.reach, shift].map(|rim| near.grown(rim).overlap(grid.window()).expect("it has `near`"));
+
+        let level = |(cell, height): (Cell, f64)| match window.index_of(cell).and_then(|at| levels.get(at)) {
+            _ if height.is_nan() => f32::NAN,
+            level => level.copied().unwrap_or(f32::NEG_INFINITY),
         };
-        let at_corners = |&place: &usize| {
-            let Receptor { corners, is_a_point, .. } = &self.all[place];
-            let corners = corners.iter().filter(|cell| near.index_of(**cell).is_some());
-            corners
-                .map(|cell| level_at(cell.row as isize, cell.col as isize, (!is_a_point).into()))
-                .fold(f32::NEG_INFINITY, f32::max)
+        let mut open = Vec::from_iter(seen.each_cell().zip(terrain.read(seen)?).map(level));
+        self.roofs.iter().for_each(|roofs| roofs.paint(seen, |run, _| open[run].fill(f32::NAN)));
+        let ground = OpenGround::new(seen, open, walls, self.reach);
+        let level_at = |point: Point, is_a_point: bool| {
+            let cell = scenario.pixel_for(grid, point).filter(|&cell| near.index_of(cell).is_some());
+            let at = cell.and_then(|cell| seen.index_of(cell));
+            at.map_or(f32::NAN, |at| if is_a_point { ground.level(at) } else { ground.level_around(at) })
         };
-        let mut greatest = Vec::from_iter(places.iter().map(at_corners));
+        let along_lines = |&place: &usize| {
+            let Receptor { lines, is_a_point, .. } = &self.all[place];
+            let points = lines.iter().flat_map(|line| samples(line, drawn));
+            points.map(|point| level_at(point, *is_a_point)).fold(f32::NAN, f32::max)
+        };
+        let mut greatest = Vec::from_iter(places.iter().map(along_lines));
+        let centre = |at: usize| [drawn.col as usize + at % drawn.cols, drawn.row as usize + at / drawn.cols];
         self.areas.iter().for_each(|areas| {
-            areas.paint(near, |run, place| {
+            areas.paint(drawn, |run, place| {
                 let Some(own) = place.and_then(|place| places.binary_search(&(place as usize)).ok()) else { return };
-                let level =
-                    |at: usize| level_at(near.row + (at / near.cols) as isize, near.col + (at % near.cols) as isize, 1);
-                greatest[own] = run.map(level).fold(greatest[own], f32::max);
+                let levels = run.map(|at| level_at(centre(at).map(|at| at as f64 + 0.5), false));
+                greatest[own] = levels.fold(greatest[own], f32::max);
             });
         });
         Ok(greatest)
@@ -116,47 +143,60 @@ impl Inputs<'_> {
 
     fn read_receptors(&mut self, at: &Spanned<Value>, grid: &Grid, roofs: Option<Arc<Polygons>>) -> Result<Receptors> {
         let table = at.get_ref().as_str().map(|file| Value::from(std::collections::HashMap::from([("file", file)])));
-        let ReceptorKeys { file, layer, skip, name, floor, unit } =
+        let ReceptorKeys { file, layer, skip, name, floor, unit, missing } =
             self.keys(at, table.as_ref().unwrap_or(at.get_ref()), KEY)?;
-        let unit_m = if floor.is_some() { self.unit_of_heights(at, unit.as_deref(), r#" unit = "?""#)? } else { 1.0 };
         let needed = usize::from(floor.is_some()) + usize::from(name.is_some());
         let attributes = Vec::from_iter(floor.iter().cloned().chain([name.unwrap_or("name".to_owned())]));
-        let features =
-            self.features((at, KEY), &LayerName { file, layer, skip }, (&attributes, needed), (grid, false))?;
+        let Features { all: features, stated_m, .. } =
+            self.features((at, KEY), &LayerName { file, layer, skip }, (&attributes, needed), (grid, Kept::OnTerrain))?;
         if features.len() > RECEPTORS_MAX {
             let what =
                 format_args!("`{KEY}` has {} features on the terrain, and may have {RECEPTORS_MAX}", features.len());
             return Err(self.document.error(at, what));
         }
-        let (mut all, mut areas) = (Vec::new(), Layer::default());
+        let mut reader = Attributes::new(self, (at, KEY), (unit, missing), stated_m)?;
+        let (mut all, mut areas, mut first_floors) = (Vec::new(), Layer::default(), Vec::new());
         for (place, mut feature) in (0..).zip(features) {
-            let refuse = |what: String| {
-                self.document.error(&Spanned::new(self.document.span_of_feature(at, feature.number), ()), what)
-            };
             let name = feature.values.pop().flatten().unwrap_or_else(|| feature.number.to_string());
-            let floor = feature.values.pop().flatten().map(|text| {
-                let height_m = text.parse().ok().map(|height: f64| height * unit_m).filter(|it| it.abs() <= 9000.0);
-                height_m.ok_or_else(|| {
-                    refuse(format!("its floor is {text:.40?}, which is no height. Correct it, or leave it empty"))
-                })
-            });
-            for (kind, parts) in &feature.shapes {
-                match kind {
-                    Kind::Point => {}
-                    Kind::Line => parts.iter().for_each(|line| areas.add_strip(line, 0.0, grid, Some(place))),
-                    Kind::Polygon | Kind::Outline => areas.add_area(parts, Some(place)),
-                }
+            let (text, mut floor_m) = (feature.values.pop().flatten(), f64::NAN);
+            if let Some(text) = text
+                && let Some(floor) = reader.value(self, &feature, FLOOR, (&attributes[0], &text))?
+            {
+                floor_m = number(&floor).filter(|floor_m| floor_m.abs() <= LEVEL.range[1]).ok_or_else(|| {
+                    let what =
+                        format_args!("its floor is {text:.40?}, which is no height. Correct it, or leave it empty");
+                    self.document.error(&Spanned::new(self.document.span_of_feature(at, feature.number), ()), what)
+                })?;
+                first_floors.extend((first_floors.len() < FLOORS_COMPARED).then(|| (feature.clone(), floor_m)));
             }
-            let points = feature.shapes.iter().flat_map(|(_, parts)| parts).flatten();
-            let mut corners = Vec::from_iter(points.map(|&[x, y, _]| {
-                let [col, row] = [(x - grid.west) / grid.cell_width, (grid.north - y) / grid.cell_height];
-                Cell { row: (row as usize).min(grid.rows - 1), col: (col as usize).min(grid.cols - 1) }
-            }));
-            corners.dedup();
+            let polygons = || feature.shapes.iter().filter(|(kind, _)| kind.has_an_area());
+            polygons().for_each(|(_, rings)| areas.add_area(rings, Some(place)));
             let is_a_point = feature.shapes.iter().all(|(kind, _)| *kind == Kind::Point);
-            all.push(Receptor { name, floor_m: floor.transpose()?.unwrap_or(f64::NAN), corners, is_a_point });
+            let (lines, has_an_area) = (feature.in_cells(grid), polygons().next().is_some());
+            all.push(Receptor { name, floor_m, lines, is_a_point, has_an_area });
         }
+        reader.finish(self)?;
+        self.require_floors_on_the_datum(at, first_floors);
         let areas = Polygons::lay_placed(areas, grid).ok().map(|bytes| Polygons::open(Extract::Made(bytes.into())));
         Ok(Receptors { all, areas, roofs, reach: ((REACH.0 / grid.cell_m()).ceil() as usize).clamp(1, REACH.1) })
+    }
+
+    /// Registers often give a floor's height above the ground, which would put every house deep under it.
+    fn require_floors_on_the_datum(&mut self, at: &Spanned<Value>, floors: Vec<(Feature, f64)>) {
+        let ground = self.pixels.clone().expect("the terrain is open");
+        let is_any_near = move || {
+            let mut has_ground = false;
+            for (feature, floor_m) in &floors {
+                match is_any_under(feature, &ground, |ground_m| ground_m - floor_m <= LEAP_M)? {
+                    Some(true) => return Ok(true),
+                    found => has_ground |= found.is_some(),
+                }
+            }
+            Ok(!has_ground)
+        };
+        let fix = "A floor is a height on the terrain's datum, and not one above the ground";
+        let error =
+            self.document.error(at, format_args!("`{KEY}`: its floors are over {LEAP_M} m under the ground. {fix}"));
+        self.requirements.push(Requirement { is_met: Arc::new(is_any_near), error });
     }
 }

@@ -6,7 +6,7 @@ use toml::Spanned;
 
 use super::Scenario;
 use super::document::{Document, Keys};
-use super::inputs::Inputs;
+use super::inputs::{Inputs, number};
 use crate::table::{OBSERVED_DISCHARGE, OBSERVED_LEVEL};
 use crate::vector::Polygons;
 use crate::{Observed, Result};
@@ -97,13 +97,18 @@ impl Scenario {
     ) -> Result<()> {
         if let Some(at) = &keys.receptors {
             self.receptors = Some(inputs.receptors(at, self.mapped_terrain(0.0).grid(), roofs)?);
+            self.layer_requirements.append(&mut inputs.requirements);
             self.add_maps(&MapKind::OF_THE_MARK);
         }
         let gauges = keys.gauge.iter().map(|it| ("levels.csv", &OBSERVED_LEVEL, &it.name, &it.observed));
         let sections = keys.section.iter().map(|it| ("sections.csv", &OBSERVED_DISCHARGE, &it.name, &it.observed));
         for (file, quantity, name, observed) in gauges.chain(sections) {
-            let series = observed.as_ref().map(|at| inputs.series(at, quantity)).transpose()?;
-            self.observed.extend(series.map(|series| Observed { file, name: name.get_ref().clone(), series }));
+            let Some(at) = observed else { continue };
+            // A continued run has the readings of the whole run, from time 0.
+            let from_s = std::mem::take(&mut inputs.run.from_s);
+            let (series, is_a_peak) = (inputs.series(at, quantity)?, number(at.get_ref()).is_some());
+            inputs.run.from_s = from_s;
+            self.observed.push(Observed { file, name: name.get_ref().clone(), series, is_a_peak });
         }
         if let Some(at) = keys.dates.as_ref().filter(|dates| *dates.get_ref()) {
             let fix = "`dates` needs a `start`, such as 2024-05-01T00:00:00Z";

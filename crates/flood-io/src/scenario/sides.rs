@@ -7,7 +7,7 @@ use super::lines::plane::{Point, Segments, between, crossing, distance, foot, ne
 use crate::{Cell, Grid};
 
 /// How many cells from its own a point may be moved.
-const REACH: usize = 2;
+pub(super) const REACH: usize = 2;
 /// A point within this share of a cell of a line is on it.
 const ON_LINE: f64 = 1e-4;
 
@@ -36,6 +36,26 @@ impl Sides {
         }
         self.names.push(what.to_owned());
     }
+
+    /// See [`Scenario::cell_for`]. The point is in cells, and a `preferred` cell counts if no weir hides it.
+    fn cell_for(&self, grid: &Grid, point: Point, preferred: Option<Cell>) -> Result<Cell, String> {
+        let (own, near) = (grid.cell_holding(point), self.segments.near(point));
+        if let Some(under) = near.iter().find(|segment| distance(foot(segment.ends, point), point) < ON_LINE) {
+            return Err(format!("is on the line of {}. Move it to the side that you mean", self.names[under.line]));
+        }
+        let centre = |cell: Cell| [cell.col as f64 + 0.5, cell.row as f64 + 0.5];
+        let hider = |cell| near.iter().find(|segment| crossing([point, centre(cell)], segment.ends).is_some());
+        if let Some(cell) = preferred.filter(|&cell| hider(cell).is_none()) {
+            return Ok(cell);
+        }
+        let Some(weir) = hider(own).map(|segment| &self.names[segment.line]) else { return Ok(own) };
+        let around = |at: usize, count: usize| at.saturating_sub(REACH)..count.min(at + REACH + 1);
+        let cells =
+            around(own.row, grid.rows).flat_map(|row| around(own.col, grid.cols).map(move |col| Cell { row, col }));
+        let seen = cells.filter(|&cell| hider(cell).is_none()).map(|cell| (centre(cell), cell));
+        let cell = nearest(seen, point).map(|(_, cell)| cell);
+        cell.ok_or_else(|| format!("has no cell near it on its own side of {weir}. Move it, or use smaller cells"))
+    }
 }
 
 /// A part of a line that is in one cell, and that no weir crosses.
@@ -59,27 +79,22 @@ impl Scenario {
     ///
     /// The error is the rest of a sentence that starts by naming the point, such as "is outside the terrain".
     pub fn cell_for(&self, [x, y]: [f64; 2]) -> Result<Cell, String> {
-        let (grid, Sides { names, segments, .. }) = (self.terrain.grid(), &self.sides);
-        let own = grid.cell_at(x, y).ok_or("is outside the terrain")?;
-        let point = grid.in_cells([x, y]);
-        let near = segments.near(point);
-        if let Some(under) = near.iter().find(|segment| distance(foot(segment.ends, point), point) < ON_LINE) {
-            return Err(format!("is on the line of {}. Move it to the side that you mean", names[under.line]));
-        }
-        let centre = |cell: Cell| [cell.col as f64 + 0.5, cell.row as f64 + 0.5];
-        let hider = |cell| near.iter().find(|segment| crossing([point, centre(cell)], segment.ends).is_some());
+        let grid = self.terrain.grid();
+        grid.cell_at(x, y).ok_or("is outside the terrain")?;
         let behind = self.subgrid.as_ref().map(|subgrid| subgrid.cell_behind_bank([x, y])).transpose();
         let behind = behind.map_err(|error| format!("is on ground that can't be read: {error}"))?;
-        if let Some(cell) = behind.flatten().filter(|&cell| hider(cell).is_none()) {
-            return Ok(cell);
+        self.sides.cell_for(grid, grid.in_cells([x, y]), behind.flatten())
+    }
+
+    /// The same on the grid of the maps, for a point that is in its `pixels`. It has none if its side is in doubt.
+    pub(super) fn pixel_for(&self, pixels: &Grid, point: Point) -> Option<Cell> {
+        let (own, side) = (pixels.cell_holding(point), self.subgrid.as_ref().map_or(1, |subgrid| subgrid.side));
+        if self.sides.names.is_empty() {
+            return Some(own);
         }
-        let Some(weir) = hider(own).map(|segment| &names[segment.line]) else { return Ok(own) };
-        let around = |at: usize, count: usize| at.saturating_sub(REACH)..count.min(at + REACH + 1);
-        let cells =
-            around(own.row, grid.rows).flat_map(|row| around(own.col, grid.cols).map(move |col| Cell { row, col }));
-        let seen = cells.filter(|&cell| hider(cell).is_none()).map(|cell| (centre(cell), cell));
-        let cell = nearest(seen, point).map(|(_, cell)| cell);
-        cell.ok_or_else(|| format!("has no cell near it on its own side of {weir}. Move it, or use smaller cells"))
+        let cell = self.sides.cell_for(self.terrain.grid(), point.map(|at| at / side as f64), None).ok()?;
+        let nearest = |pixel: usize, cell: usize| pixel.clamp(cell * side, cell * side + side - 1);
+        Some(Cell { row: nearest(own.row, cell.row), col: nearest(own.col, cell.col) })
     }
 
     /// The cells for a line of the map, in its order, each with a part of the line that it stands for. An end that

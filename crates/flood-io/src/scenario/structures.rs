@@ -89,6 +89,13 @@ impl Scenario {
         let ends = self.ends_of_bridges(document, keys)?;
         for (number, keys) in (1..).zip(&keys.bridge) {
             let names = (headings.unique("bridge", number, &keys.name), &*title("bridge", number, &keys.name));
+            if let [from, to] = ends[number - 1]
+                && from == to
+            {
+                let fault =
+                    "has a closed `line`, which would cross the water twice. Draw it once across, along its deck";
+                return Err(document.error(&keys.line, format_args!("{} {fault}", names.1)));
+            }
             self.read_bridge(document, names, keys, (&crests, ends[..number - 1].as_flattened()))?;
             let note = self.bridges[number - 1].opening.note(self.terrain.grid().cell_m(), self.subgrid.is_some());
             inputs.notes.extend(note.map(|note| format!("{} {note}", title("bridge", number, &keys.name))));

@@ -53,7 +53,8 @@ fn a_layer_in_any_format_and_system_equals_its_tables() {
     let scenario = open(&folder, &keys("d.gpkg")).unwrap();
     let ends = |scenario: &Scenario| Vec::from_iter(scenario.culverts.iter().map(|it| it.ends));
     assert_eq!(ends(&scenario), ends(&open(&folder, &right).unwrap()));
-    assert_eq!(scenario.notes, ["`culvert` leaves out the features of d.gpkg that are off the terrain: 1"]);
+    let note = |why| format!("`culvert` leaves out the features of d.gpkg that {why}: 1");
+    assert_eq!(scenario.notes, ["are off the terrain", "have no geometry"].map(note));
 }
 
 #[test]

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::placing::{self, Placed};
 use super::polygons::{bounds, meet};
 use super::{Kind, Layer, Point, Request};
-use crate::Grid;
 use crate::raster::{Conversion, Source};
+use crate::{Grid, plane};
 
 /// The x, the y and the height of each of a line's or a ring's points. A height may be NaN.
 pub type Points = Vec<[f64; 3]>;
@@ -56,6 +56,7 @@ impl Layer {
             rows.extend((std::mem::replace(&mut next, row.shapes.end)..row.shapes.start).map(bare).chain([row]));
         }
         rows.extend((next..self.shapes.len()).map(bare));
+        self.nowhere = (1..).zip(&rows).filter(|(_, row)| row.shapes.is_empty()).map(|(number, _)| number).collect();
         let point = |at: usize| {
             [self.points[at][0], self.points[at][1], self.heights.as_ref().map_or(f64::NAN, |heights| heights[at])]
         };
@@ -82,6 +83,28 @@ impl Layer {
 }
 
 impl Feature {
+    /// Its lines and rings, and each of its points by itself, in cells from a grid's north-west corner.
+    pub fn in_cells(&self, grid: &Grid) -> Vec<Vec<Point>> {
+        let mut lines = Vec::new();
+        for (kind, part) in self.shapes.iter().flat_map(|(kind, parts)| parts.iter().map(move |part| (*kind, part))) {
+            let mut points = Vec::from_iter(part.iter().map(|&[x, y, _]| grid.in_cells([x, y])));
+            points.extend(points.first().copied().filter(|first| kind.has_an_area() && Some(first) != points.last()));
+            match kind {
+                Kind::Point => lines.extend(points.into_iter().map(|point| vec![point])),
+                _ => lines.push(points),
+            }
+        }
+        lines
+    }
+
+    /// Whether any of it is on a grid. A polygon may lie around that, so it counts by its box.
+    fn touches(&self, grid: &Grid) -> bool {
+        match self.shapes.iter().any(|(kind, _)| kind.has_an_area()) {
+            true => meet(bounds(&self.points()), [grid.west, grid.south(), grid.east(), grid.north]),
+            false => self.in_cells(grid).iter().any(|line| plane::samples(line, grid.window()).next().is_some()),
+        }
+    }
+
     fn points(&self) -> Vec<Point> {
         self.shapes.iter().flat_map(|(_, parts)| parts).flatten().map(|&[x, y, _]| [x, y]).collect()
     }
@@ -110,7 +133,7 @@ impl Placed for Features {
         if let Some(conversion) = conversion {
             all.iter_mut().try_for_each(|feature| feature.convert(conversion))?;
         }
-        all.retain(|it| self.keeps_all || meets(it, extent));
+        all.retain(|it| self.keeps_all || it.touches(grid));
         let touches = all.iter().any(|it| meets(it, extent));
         Ok((Self { all, ..*self }, touches))
     }

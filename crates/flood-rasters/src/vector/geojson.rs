@@ -8,18 +8,20 @@ use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, Seq
 use serde_json::Value as Json;
 
 use super::{Kind, Layer, Request};
-use crate::raster::System;
+use crate::raster::{Crs, System};
 
 /// The OGC's names for longitude and latitude on a datum, with their EPSG codes.
 const OGC_SYSTEMS: [(&str, u16); 4] = [("CRS84", 4326), ("CRS84H", 4326), ("CRS83", 4269), ("CRS27", 4267)];
 const DELETE_CRS: &str = "If its numbers are the terrain's x and y, delete its `crs`";
+/// How ArcGIS says that it has sent only some of the features.
+const EXCEEDED: &str = "exceededTransferLimit";
 
 /// Reads one object, or one on each line.
 pub(super) fn read(file: &mut dyn Read, request: &Request, layer: &mut Layer) -> Result<(), String> {
     let mut decoder = DecodeReaderBytesBuilder::new();
     let text = decoder.encoding(Some(encoding_rs::UTF_8)).bom_override(true).strip_bom(true).build(file);
     let mut json = serde_json::Deserializer::from_reader(BufReader::with_capacity(1 << 16, text));
-    let mut reader = Reader { layer, request, systems: Vec::new() };
+    let mut reader = Reader { layer, request, systems: Vec::new(), features: 0, is_cut_by: None };
     loop {
         let read = Seed(Objects(&mut reader)).deserialize(&mut json);
         read.map_err(|error| format!("it is not GeoJSON, a GeoPackage or a shapefile: {error}"))?;
@@ -27,13 +29,21 @@ pub(super) fn read(file: &mut dyn Read, request: &Request, layer: &mut Layer) ->
             break;
         }
     }
-    let Reader { systems, .. } = reader;
+    let Reader { systems, is_cut_by, .. } = reader;
+    if let Some(key) = is_cut_by {
+        let fix = "If it has all that is needed, delete that key. Otherwise download the rest";
+        return Err(format!("its `{key}` says that a server has cut it short. {fix}"));
+    }
     let [crs, others @ ..] = &systems[..] else { return Ok(()) };
-    if others.iter().any(|other| code(other) != code(crs)) {
+    if others.iter().any(|other| other != crs && (code(other) != code(crs) || code(crs).is_none())) {
         return Err("its features have different `crs`".to_owned());
     }
+    let vertical = crs["properties"]["name"].as_str().and_then(|name| name.splitn(3, ',').nth(2)?.rsplit(':').next());
+    layer.unit_of_heights_m = vertical.and_then(|code| Crs::of_heights(code.parse().ok()?).vertical.unit_m);
     let unknown = || format!("its `crs`, {:.100}, is not known here. {DELETE_CRS}", crs.to_string());
-    (layer.system, layer.statement) = (Some(System::Code(code(crs).ok_or_else(unknown)?)), ["`crs`", DELETE_CRS]);
+    let spelled = || System::from_text(crs["properties"]["name"].as_str()?).ok()?;
+    let system = code(crs).map(System::Code).or_else(spelled).ok_or_else(unknown)?;
+    (layer.system, layer.statement) = (Some(system), ["`crs`", DELETE_CRS]);
     Ok(())
 }
 
@@ -54,6 +64,10 @@ struct Reader<'a> {
     request: &'a Request,
     /// Each `crs` that is unlike the one before it.
     systems: Vec<Json>,
+    /// How many have been read.
+    features: u64,
+    /// The key which says that there are more than the file has.
+    is_cut_by: Option<&'static str>,
 }
 
 /// Has a visitor read any value.
@@ -76,6 +90,14 @@ enum Key {
     Properties,
     #[serde(alias = "geometries", alias = "geometry")]
     Features,
+    #[serde(rename = "exceededTransferLimit")]
+    Exceeded,
+    #[serde(rename = "numberMatched")]
+    Matched,
+    #[serde(rename = "totalFeatures")]
+    Total,
+    #[serde(rename = "numberReturned")]
+    Returned,
     #[serde(other)]
     Other,
 }
@@ -103,6 +125,7 @@ impl<'de> Visitor<'de> for Objects<'_, '_> {
         let reader = self.0;
         let (first, mut kind, mut depth) = (reader.layer.shapes.len(), String::new(), None);
         let (mut value, mut fields) = (None, Vec::new());
+        let (earlier, mut matched, mut returned, mut is_exceeded) = (reader.features, None, None, false);
         while let Some(key) = map.next_key()? {
             match key {
                 Key::Type => kind = map.next_value()?,
@@ -116,7 +139,11 @@ impl<'de> Visitor<'de> for Objects<'_, '_> {
                     reader.layer.end_part();
                     reader.layer.end_shape(Kind::Line);
                 }
-                Key::Properties => (value, fields) = map.next_value_seed(Seed(Properties(reader)))?,
+                Key::Properties => (value, fields) = map.next_value_seed(Seed(Properties(reader, &mut is_exceeded)))?,
+                Key::Exceeded => is_exceeded |= map.next_value::<Json>()? == true,
+                Key::Matched => matched = map.next_value::<Json>()?.as_u64().map(|count| ("numberMatched", count)),
+                Key::Total => matched = map.next_value::<Json>()?.as_u64().map(|count| ("totalFeatures", count)),
+                Key::Returned => returned = map.next_value::<Json>()?.as_u64(),
                 Key::Features => map.next_value_seed(Seed(Objects(reader)))?,
                 Key::Other => drop(map.next_value::<IgnoredAny>()?),
             }
@@ -133,6 +160,10 @@ impl<'de> Visitor<'de> for Objects<'_, '_> {
         value.inspect(|value| reader.layer.label(first, value));
         if kind == "Feature" {
             reader.layer.end_feature(first, reader.request, fields);
+            reader.features += 1;
+        } else {
+            let more = matched.filter(|(_, count)| *count > returned.unwrap_or(reader.features - earlier));
+            reader.is_cut_by = reader.is_cut_by.or(is_exceeded.then_some(EXCEEDED)).or(more.map(|(key, _)| key));
         }
         Ok(())
     }
@@ -199,8 +230,8 @@ impl<'de> Visitor<'de> for Coordinates<'_> {
     }
 }
 
-/// Finds the values of the property and of the fields that are wanted.
-struct Properties<'r, 'a>(&'r mut Reader<'a>);
+/// Finds the values of the property and of the fields that are wanted, and whether they have [`EXCEEDED`].
+struct Properties<'r, 'a>(&'r mut Reader<'a>, &'r mut bool);
 
 impl<'de> Visitor<'de> for Properties<'_, '_> {
     type Value = (Option<String>, Vec<(usize, String)>);
@@ -223,7 +254,10 @@ impl<'de> Visitor<'de> for Properties<'_, '_> {
         while let Some(name) = map.next_key::<String>()? {
             let (is_wanted, field) = (layer.meet_property(&name, request), request.field(&name));
             if !is_wanted && field.is_none() {
-                map.next_value::<IgnoredAny>()?;
+                match &*name {
+                    EXCEEDED => *self.1 |= map.next_value::<Json>()? == true,
+                    _ => drop(map.next_value::<IgnoredAny>()?),
+                }
                 continue;
             }
             let value = match map.next_value()? {

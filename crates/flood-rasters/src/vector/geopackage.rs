@@ -1,6 +1,7 @@
 //! GeoPackages. SQLite reads a copy in memory, so it opens no file, and leaves none beside the user's.
 
 use std::io::Read;
+use std::path::Path;
 
 use geo_traits::{
     CoordTrait, Dimensions, GeometryCollectionTrait, GeometryTrait, GeometryType, LineStringTrait,
@@ -11,10 +12,12 @@ use rusqlite::types::ValueRef;
 
 use super::{Kind, Layer, Request, listed};
 use crate::files::{self, Bytes};
-use crate::raster::System;
+use crate::raster::{Crs, System};
 use crate::{Error, Result};
 
 pub(super) const MAGIC: &[u8] = b"SQLite format 3\0";
+/// How a journal begins while the database has pages of a change that is not complete.
+const HOT_JOURNAL: &[u8] = &[0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 /// The most that SQLite takes in one piece.
 const BYTES_MAX: u64 = 2000 << 20;
 /// Where a database's header says how it is journalled. One in memory can't have a write-ahead log.
@@ -50,11 +53,7 @@ pub(super) fn read(bytes: &Bytes, request: &Request, layer: &mut Layer) -> Resul
         let limit = format!("it is over {} MiB, the limit for a GeoPackage", BYTES_MAX >> 20);
         return Err(Error::in_file(path, format_args!("{limit}. Export only this layer, clipped to the terrain")));
     }
-    let log = path.with_file_name(format!("{}-wal", path.file_name().unwrap_or_default().display()));
-    if files::is_file(&log) && Bytes::open(&log)?.len() > 0 {
-        let fix = "Close the program that has it open, such as QGIS. If none has, open and close it there";
-        return Err(Error::in_file(path, format_args!("some of its edits are still in {}. {fix}", log.display())));
-    }
+    check_journals(path)?;
     let open = |_: &mut Layer, file: &mut dyn Read| {
         let mut header = [0; 100];
         file.read_exact(&mut header)
@@ -76,9 +75,22 @@ pub(super) fn read(bytes: &Bytes, request: &Request, layer: &mut Layer) -> Resul
     })
 }
 
+/// Refuses a database whose own file is not all of it. SQLite keeps the rest beside the file that a link leads to.
+fn check_journals(path: &Path) -> Result<()> {
+    let target = files::followed(path);
+    for (ending, start) in [("wal", &[][..]), ("journal", HOT_JOURNAL)] {
+        let log = target.with_file_name(format!("{}-{ending}", target.file_name().unwrap_or_default().display()));
+        if files::is_file(&log) && Bytes::open(&log)?.start(8).is_ok_and(|it| !it.is_empty() && it.starts_with(start)) {
+            let fix = "Close the program that has it open, such as QGIS. If none has, open and close it there";
+            return Err(Error::in_file(path, format_args!("some of its edits are still in {}. {fix}", log.display())));
+        }
+    }
+    Ok(())
+}
+
 fn read_layer(database: &Connection, request: &Request, layer: &mut Layer) -> Result<(), Fault> {
     let entry = choose(database, request)?;
-    layer.system = system(database, entry.system)?;
+    read_system(database, entry.system, layer)?;
     layer.statement = ["coordinate system", "If that is wrong, give it the right one with `ogr2ogr -a_srs`"];
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let (table, mut property) = (quoted(&entry.table), "NULL".to_owned());
@@ -116,7 +128,8 @@ fn as_text(value: ValueRef) -> String {
         ValueRef::Integer(number) => number.to_string(),
         ValueRef::Real(number) => number.to_string(),
         ValueRef::Text(text) => String::from_utf8_lossy(text).into_owned(),
-        ValueRef::Null | ValueRef::Blob(_) => String::new(),
+        ValueRef::Blob([]) | ValueRef::Null => String::new(),
+        ValueRef::Blob(_) => "(binary data)".to_owned(),
     }
 }
 
@@ -150,17 +163,19 @@ fn choose(database: &Connection, request: &Request) -> Result<Entry, Fault> {
     Err(Fault::Contents(what))
 }
 
-fn system(database: &Connection, id: i64) -> Result<Option<System>, Fault> {
+fn read_system(database: &Connection, id: i64, layer: &mut Layer) -> Result<(), Fault> {
     let query = "SELECT srs_name, upper(organization), organization_coordsys_id, definition FROM gpkg_spatial_ref_sys \
                  WHERE srs_id = ?";
     let (name, authority, code, text): (String, String, i64, String) =
         database.query_row(query, [id], |row| Ok((row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?)))?;
-    match u16::try_from(code) {
+    layer.unit_of_heights_m = Crs::from_text(&text).ok().and_then(|crs| crs.vertical.unit_m);
+    layer.system = match u16::try_from(code) {
         // The standard has two such systems, and GDAL a third.
-        _ if id <= 0 || name == "Undefined SRS" => Ok(None),
-        Ok(code) if authority == "EPSG" => Ok(Some(System::Code(code))),
-        _ => System::from_text(&text).map_err(Fault::Contents),
-    }
+        _ if id <= 0 || name == "Undefined SRS" => None,
+        Ok(code) if authority == "EPSG" => Some(System::Code(code)),
+        _ => System::from_text(&text).map_err(Fault::Contents)?,
+    };
+    Ok(())
 }
 
 /// Adds a geometry: a header of 8 bytes, perhaps a box around it, and then well-known binary.

@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 pub use features::{Feature, Points};
-pub use polygons::Polygons;
+pub use polygons::{Index, Polygons};
 
 use crate::files::Bytes;
 use crate::raster::System;
@@ -110,6 +110,10 @@ pub struct Layer {
     pub fields_met: BTreeSet<usize>,
     rows: Vec<features::Row>,
     features: Vec<Feature>,
+    /// The numbers of the features that have no geometry.
+    pub nowhere: Vec<usize>,
+    /// The size of the unit that the file states for heights.
+    pub unit_of_heights_m: Option<f64>,
     /// The coordinate system that the file states.
     system: Option<System>,
     /// How messages name that statement, and say how to take it back.

@@ -204,6 +204,25 @@ impl Polygons {
     }
 }
 
+/// Finds which of many layers of polygons may reach a window.
+pub struct Index(StaticAABB2DIndex<f64>);
+
+impl Index {
+    /// `None` stands for one that is everywhere.
+    pub fn of<'a>(layers: impl ExactSizeIterator<Item = Option<&'a Polygons>>) -> Index {
+        let own = |layer: &Polygons| layer.index.bounds().map(|it| [it.min_x, it.min_y, it.max_x, it.max_y]);
+        Index(index(layers.map(|layer| layer.and_then(own).unwrap_or([-1.0, -1.0, 1e12, 1e12]))))
+    }
+
+    /// Their places, in order.
+    pub fn near(&self, window: Window) -> Vec<usize> {
+        let [west, north, east, south] = bounds_of(window);
+        let mut places = self.0.query(west, north, east, south);
+        places.sort_unstable();
+        places
+    }
+}
+
 fn bounds_of(window: Window) -> Bounds {
     let (cols, rows) = (window.col_range(), window.row_range());
     [cols.start, rows.start, cols.end, rows.end].map(|at| at as f64)

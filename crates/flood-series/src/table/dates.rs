@@ -132,6 +132,18 @@ impl Written {
 
     /// A whole date and time, in the notation of `strftime`. That may end with `%Z` or a zone's abbreviation.
     pub fn read_as(text: &str, format: &str) -> Option<Written> {
+        // The library knows no hour 24. So this finds the one that is a midnight when it is written as 00.
+        let ending_a_day = |(at, _)| {
+            let [day, hour] =
+                ["00", "01"].map(|hour| Written::read_exactly(&[&text[..at], hour, &text[at + 2..]].concat(), format));
+            let day =
+                day.filter(|it| it.clock.time() == Time::midnight() && hour.is_some_and(|it| it.clock.hour() == 1))?;
+            Some(Written { clock: day.clock.tomorrow().ok()?, ..day })
+        };
+        Written::read_exactly(text, format).or_else(|| text.match_indices("24").find_map(ending_a_day))
+    }
+
+    fn read_exactly(text: &str, format: &str) -> Option<Written> {
         let letters = format.trim_end_matches(|c: char| c.is_ascii_alphabetic());
         let (stem, name) = format.split_at((letters.len() + usize::from(letters.ends_with('%'))).min(format.len()));
         let stem = format.strip_suffix("%Z").or(offset(name).map(|_| stem));

@@ -235,7 +235,9 @@ impl Quantity {
                 None => Err(format!("can't tell the unit of the column {name}. Give one such as {choices}")),
             };
         };
-        let given = if self.is_of_wind() { Unit::of_wind(text) } else { Unit::given(text) };
+        let (factor, rest) = units::split_factor(text).unwrap_or((1.0, text));
+        let of_wind = || Unit::of_wind(rest).map(|unit| Unit { size: factor * unit.size, ..unit });
+        let given = if self.is_of_wind() { of_wind() } else { Unit::given(text) };
         match (given.filter(|unit| self.takes(*unit)), label.unit()) {
             (None, _) => Err(format!("{text:.40?} is no unit of `{}`. Give one such as {choices}", self.key)),
             (Some(_), _) if label.has_factor() && !label.units.is_empty() && units::split_factor(text).is_none() => {

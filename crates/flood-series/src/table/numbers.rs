@@ -1,6 +1,8 @@
 //! Numbers as spreadsheets write them. A file has one decimal mark, so its numbers are read together.
 
 use super::Mark;
+use super::sheet::Sheet;
+use crate::units::Label;
 
 /// A cell that is no number, or could be two.
 pub(super) struct Unreadable {
@@ -48,6 +50,25 @@ pub(super) fn read(
             Err(Unreadable { index, what, is_doubt: false })
         }
     }
+}
+
+/// Words of the languages in whose numbers a point marks thousands.
+const COMMA_LANGUAGES: &str = "zeit datum abfluss durchfluss wasserstand niederschlag temps débit tiempo fecha caudal";
+
+/// Whether anything in the file suggests that the point in a `1.250` marks thousands. The first column may have dates.
+pub(super) fn hints_at_commas(sheet: &Sheet, [first, second]: [usize; 2]) -> bool {
+    // A writer of three decimals gives them to every number of a column, and one of thousands only to the large ones.
+    let is_mixed = |column| {
+        let marks = || sheet.cells(column).filter(|cell| is_number(cell)).map(|cell| cell.contains('.'));
+        marks().any(|has_mark| has_mark) && marks().any(|has_mark| !has_mark)
+    };
+    let day = sheet.sample(first).split([' ', 'T']).next().unwrap_or_default();
+    let is_continental = day.matches('.').count() == 2
+        || sheet.headings.iter().chain(&sheet.notes).any(|text| Label::read(text).has(COMMA_LANGUAGES))
+        || sheet.notes.iter().flat_map(|note| note.split_whitespace()).any(needs_a_comma);
+    sheet.separator == ';'
+        || sheet.columns().any(|other| sheet.cells(other).any(needs_a_comma))
+        || (sheet.separator != ',' && (is_continental || is_mixed(second) || is_mixed(first)))
 }
 
 /// Whether a cell is a number, with either decimal mark.

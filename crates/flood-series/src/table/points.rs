@@ -85,6 +85,26 @@ pub(super) fn drop_missing_past(points: &mut Vec<Point>, run: &Run) -> Vec<Range
     unknown_s
 }
 
+/// Moves rates that are for the period before their time to its start. Returns the point at which the last one stops.
+/// The periods are those of [`rates`].
+pub(super) fn move_to_starts(points: &mut [Point], longest_s: Option<f64>, is_dated: bool) -> Result<Point, Fault> {
+    let ([first, second, ..], [.., last]) = (&*points, &*points) else {
+        return Err(Fault::new(points[0].line, "one rate has no period. Add a row at the period's other end"));
+    };
+    let (mut from_s, end) = (before_the_first([first, second], is_dated), Point { value: 0.0, ..*last });
+    for point in points {
+        let to_s = point.time_s;
+        [point.time_s, _] = Totals::Ending.cut([std::mem::replace(&mut from_s, to_s), to_s], longest_s);
+    }
+    Ok(end)
+}
+
+/// When the period begins that ends at the first point.
+fn before_the_first([first, second]: [&Point; 2], is_dated: bool) -> f64 {
+    let earlier_s = 2.0 * first.time_s - second.time_s;
+    if !is_dated && first.time_s > 0.0 { earlier_s.max(0.0) } else { earlier_s }
+}
+
 /// Turns amounts into amounts a second, each of which holds until the next time. The last is 0.
 ///
 /// The period at an open end is as long as the one beside it. But elapsed times that begin after 0 tell of nothing before.
@@ -105,8 +125,7 @@ pub(super) fn rates(
             what + ". Add a row above it, with the total when the run or the rain begins",
         ));
     }
-    let (earlier, later) = (2.0 * first.time_s - second.time_s, 2.0 * last.time_s - before.time_s);
-    let earlier = if !is_dated && first.time_s > 0.0 { earlier.max(0.0) } else { earlier };
+    let (earlier, later) = (before_the_first([first, second], is_dated), 2.0 * last.time_s - before.time_s);
     let period_s = second.time_s - first.time_s;
     let is_uneven =
         points.get(2).is_some_and(|third| (third.time_s - second.time_s - period_s).abs() > 0.25 * period_s);

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use super::headings::{DISCHARGE, LEVEL, Quantity};
 use super::sheet::Sheet;
-use super::{Fault, datum, numbers};
+use super::{Fault, Request, datum, numbers};
 use crate::datums::VerticalDatum;
 use crate::{Error, Result, text};
 
@@ -12,8 +12,17 @@ use crate::{Error, Result, text};
 pub fn read(path: &Path, offset_m: Option<f64>) -> Result<(Vec<[f64; 2]>, Option<VerticalDatum>)> {
     let sheet = Sheet::read(&text::read_lossy(path)?, None).map_err(|fault| fault.in_file(path))?;
     let [levels, discharges] = [&LEVEL, &DISCHARGE].map(|it| column(&sheet, it).map_err(|fault| fault.in_file(path)));
-    let ((of_levels, levels_m), (of_discharges, m3_s)) = (levels?, discharges?);
+    let [(of_levels, in_m), (of_discharges, in_m3_s)] = [levels?, discharges?];
     let taken = [of_levels, of_discharges];
+    let [levels, discharges] = values(&sheet, taken).map_err(|fault| fault.in_file(path))?;
+    for (quantity, column) in [&LEVEL, &DISCHARGE].into_iter().zip(taken) {
+        if quantity.unit_of(&sheet, column, &sheet.remarks(&taken), &Request::default()).is_err() {
+            let what =
+                format!("the file's other text gives the column {} another unit or a factor", sheet.list([column]));
+            let fix = "Write the numbers in the heading's unit, and delete that text";
+            return Err(Error::on_line(path, sheet.line, format_args!("{what}. {fix}")));
+        }
+    }
     let datum =
         if offset_m.is_none() { datum::read(&sheet, &taken, of_levels, &sheet.remarks(&taken)) } else { Ok(None) };
     let refuse = |what| {
@@ -23,12 +32,13 @@ pub fn read(path: &Path, offset_m: Option<f64>) -> Result<(Vec<[f64; 2]>, Option
             format_args!("{what}, as in rating = {{ file = \"rating.csv\", offset_m = 0 }}"),
         )
     };
-    let rows = levels_m.into_iter().zip(m3_s).map(|(level_m, m3_s)| [level_m + offset_m.unwrap_or(0.0), m3_s]);
+    let rows =
+        levels.iter().zip(discharges).map(|(level, flow)| [level * in_m + offset_m.unwrap_or(0.0), flow * in_m3_s]);
     Ok((rows.collect(), datum.map_err(refuse)?))
 }
 
-/// The only column whose heading has a unit of a quantity, and its values in the solver's unit.
-fn column(sheet: &Sheet, quantity: &Quantity) -> Result<(usize, Vec<f64>), Fault> {
+/// The only column whose heading has a unit of a quantity, and the size of that unit.
+fn column(sheet: &Sheet, quantity: &Quantity) -> Result<(usize, f64), Fault> {
     let unit = |column: usize| {
         let label = quantity.label(&sheet.headings[column]);
         Some((column, label.unit().filter(|unit| quantity.takes(*unit) && quantity.understands(&label))?))
@@ -36,13 +46,17 @@ fn column(sheet: &Sheet, quantity: &Quantity) -> Result<(usize, Vec<f64>), Fault
     let [(column, unit)] = Vec::from_iter(sheet.columns().filter_map(unit))[..] else {
         return Err(Fault::new(sheet.line, "a rating has two columns. Head them `level_m,m3_s`"));
     };
-    let values = numbers::read(&Vec::from_iter(sheet.cells(column)), None, || false).map_err(|unreadable| {
-        let what = if unreadable.is_doubt {
-            "a number has a comma. Write decimals with a point".to_owned()
-        } else {
-            unreadable.what
-        };
-        Fault::new(sheet.rows[unreadable.index].line, what)
+    Ok((column, unit.size / quantity.unit.size))
+}
+
+/// The numbers of two columns, which share one decimal mark.
+fn values(sheet: &Sheet, columns: [usize; 2]) -> Result<[Vec<f64>; 2], Fault> {
+    let cells = Vec::from_iter(columns.into_iter().flat_map(|column| sheet.cells(column)));
+    let mut first = numbers::read(&cells, None, || numbers::hints_at_commas(sheet, columns)).map_err(|unreadable| {
+        let doubt = "its decimal mark is in doubt. Write decimals with a point, thousands with no mark, and commas between cells";
+        let what = if unreadable.is_doubt { doubt.to_owned() } else { unreadable.what };
+        Fault::new(sheet.rows[unreadable.index % sheet.rows.len()].line, what)
     })?;
-    Ok((column, values.into_iter().map(|value| value * unit.size / quantity.unit.size).collect()))
+    let second = first.split_off(sheet.rows.len());
+    Ok([first, second])
 }

@@ -16,9 +16,6 @@ use super::{datum, flags, gaps, headings, origins, time_columns, value_column};
 use crate::markers::blank_markers;
 use crate::units::{Dimension, Label, Unit};
 
-/// Words of the languages in whose numbers a point marks thousands.
-const COMMA_LANGUAGES: &str = "zeit datum abfluss durchfluss wasserstand niederschlag temps débit tiempo fecha caudal";
-
 pub(super) fn read(sheet: &Sheet, request: &Request, quantity: &Quantity, run: &Run) -> Result<Table, Fault> {
     let mut reading = Reading { sheet, request, quantity, run, settled: Settled::default(), flagged: HashMap::new() };
     reading.table().map_err(|mut fault| {
@@ -135,6 +132,16 @@ impl Reading<'_> {
                 |point: &&mut Point| quantity.without_noise(point.value * unit.size / quantity.unit.size) == 0.0;
             points.iter_mut().filter(is_noise).for_each(|point| point.value = 0.0);
         }
+        let is_headed_so =
+            time_columns.iter().any(|&column| Label::read(&sheet.headings[column]).has("end ending ends"));
+        let is_ending = request.totals.map_or(is_headed_so, |totals| matches!(totals, Totals::Ending));
+        let mut end = None;
+        if quantity.is_rain() && values == Values::Rates && is_ending {
+            check_times(&points, quantity.key, run)?;
+            end = Some(points::move_to_starts(&mut points, request.period_s, is_dated)?);
+            // Its own end says nothing of the weather after a dated record, so the checks don't get it.
+            points.extend(end.take_if(|_| !is_dated));
+        }
         // Most totals tell of the time before their row.
         let looks_back = values == Values::Totals && !matches!(request.totals, Some(Totals::Starting));
         let is_over = looks_back && points[points.len() - 1].time_s <= run.from_s;
@@ -143,7 +150,9 @@ impl Reading<'_> {
             && (is_over
                 || !(gaps::meets(&points, run.from_s, run)
                     || quantity.is_rain() && gaps::is_in_last_period(&points, run)
-                    || matches!(request.totals, Some(Totals::Ending)) && gaps::ends_in_first_period(&points, run)))
+                    || values == Values::Totals
+                        && matches!(request.totals, Some(Totals::Ending))
+                        && gaps::ends_in_first_period(&points, run)))
         {
             let [first, last] = [0, points.len() - 1].map(|row| time.text(&sheet.rows[row]));
             let fix = match (0.0..=run.from_s).contains(&points[points.len() - 1].time_s) && run.from_s > 0.0 {
@@ -179,6 +188,7 @@ impl Reading<'_> {
             Some(period_s) if quantity.is_rain() && PERIODS_S.contains(&period_s) => {}
             Some(_) => return Err(Fault::new(sheet.line, "only rain takes a `period_s`, which is above 0")),
         }
+        points.extend(end);
         let (points, unknown_s) = self.convert(points, column, unit, is_dated)?;
         Ok(Table { points, times: crate::Times { are_dated: is_dated, unknown_s }, datum })
     }
@@ -191,7 +201,9 @@ impl Reading<'_> {
         if time.is_numeric() {
             cells.extend(self.sheet.cells(time.columns[0]));
         }
-        let read = numbers::read(&cells, self.request.decimal, || self.hints_at_commas(time, column));
+        let read = numbers::read(&cells, self.request.decimal, || {
+            numbers::hints_at_commas(self.sheet, [time.columns[0], column])
+        });
         let mut values = read.map_err(|Unreadable { index, what, is_doubt }| {
             let line = rows[index % rows.len()].line;
             let what = format!("{}: {what}", [self.quantity.key, "the time"][index / rows.len()]);
@@ -202,23 +214,6 @@ impl Reading<'_> {
         missing.for_each(|(value, _)| *value = f64::NAN);
         let is_steady = values.iter().all(|value| *value == values[0]);
         Ok((if time.is_numeric() { time.of_numbers(&times, is_steady) } else { time.of_text() }?, values))
-    }
-
-    /// Whether anything in the file suggests that the point in a `1.250` marks thousands.
-    fn hints_at_commas(&self, time: &TimeColumn, column: usize) -> bool {
-        let sheet = self.sheet;
-        // A writer of three decimals gives them to every number of a column, and one of thousands only to the large ones.
-        let is_mixed = |column| {
-            let marks = || sheet.cells(column).filter(|cell| numbers::is_number(cell)).map(|cell| cell.contains('.'));
-            marks().any(|has_mark| has_mark) && marks().any(|has_mark| !has_mark)
-        };
-        let day = sheet.sample(time.columns[0]).split([' ', 'T']).next().unwrap_or_default();
-        let is_continental = day.matches('.').count() == 2
-            || sheet.headings.iter().chain(&sheet.notes).any(|text| Label::read(text).has(COMMA_LANGUAGES))
-            || sheet.notes.iter().flat_map(|note| note.split_whitespace()).any(numbers::needs_a_comma);
-        sheet.separator == ';'
-            || sheet.columns().any(|other| sheet.cells(other).any(numbers::needs_a_comma))
-            || (sheet.separator != ',' && (is_continental || is_mixed(column) || is_mixed(time.columns[0])))
     }
 
     /// What the scenario, or else a column's heading, says of its amounts.
@@ -246,8 +241,7 @@ impl Reading<'_> {
         if quantity.is_observed() && points.iter().any(|point| !point.value.is_nan()) {
             // A number with a mark, such as `1.5*`, may well be the peak, so it is refused below.
             let rows = sheet.rows.iter().map(|row| (row.line, row.cell(column)));
-            let marked =
-                rows.filter(|(_, cell)| !numbers::is_number(cell) && cell.contains(|c: char| c.is_ascii_digit()));
+            let marked = rows.filter(|(_, cell)| !numbers::is_number(cell) && cell.contains(char::is_numeric));
             let marked = std::collections::HashSet::<_>::from_iter(marked.map(|(line, _)| line));
             points.retain(|point| !point.value.is_nan() || marked.contains(&point.line));
         }
@@ -258,10 +252,10 @@ impl Reading<'_> {
                 let what = r#"these are totals: say whether each is for the period "ending" or "starting" at its time, or is a "running" one"#;
                 return Err(Fault::doubt(sheet.line, what));
             }
-            Some(_) => {
+            Some(totals) if !quantity.is_rain() || matches!(totals, Totals::Running) => {
                 return Err(Fault::new(sheet.line, r#"only rain has totals, and their unit is one such as "mm""#));
             }
-            None => points = request.period_s.map(|period_s| points::ended(&points, period_s)).unwrap_or(points),
+            _ => points = request.period_s.map(|period_s| points::ended(&points, period_s)).unwrap_or(points),
         }
         if request.offset_m.is_some() && quantity.unit.dimension != Dimension::Length {
             return Err(Fault::new(sheet.line, "only a level takes an `offset_m`"));

@@ -102,6 +102,10 @@ fn find(folder: &Path, parts: &[Option<Pattern>], kind: &Kind, depth: usize, fou
         if text.starts_with('.') || part.as_ref().is_some_and(|part| !part.matches(&text)) {
             continue;
         }
+        // Any folder of tiles may have been behind it.
+        if !is_folder && (part.is_none() || !rest.is_empty()) && files::is_link(&path) && !files::is_file(&path) {
+            return Err(Error::in_file(&path, "this link leads nowhere. Bring its target back, or delete it"));
+        }
         match (is_folder && !(kind.is_whole)(&path), part) {
             (true, None) => find(&path, parts, kind, depth + 1, found)?,
             (true, Some(_)) => find(&path, rest, kind, depth + 1, found)?,

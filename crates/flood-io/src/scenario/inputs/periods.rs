@@ -41,6 +41,16 @@ pub(super) fn periods(
             return Err(format!("{what}. Make them agree, or overrule the bounds with KEYS"));
         }
         (None, Some(bounds)) => bounds,
+        (None, None)
+            if let Some(frame) = stamps.iter().position(|it| it.bounds_s.is_none())
+                && stamps.iter().any(has_a_period) =>
+        {
+            let what =
+                format!("some frames have bounds, and frame {frame} (from 0) has none. Give it some, or leave it out");
+            return Err(format!(
+                r#"{what}, or say whether each is for the period "ending" or "starting" at its time: KEYS"#
+            ));
+        }
         (None, None) if is_amount => {
             let what = r#"these are totals with no bounds. Say whether each is for the period "ending" or "starting" at its time, or is a "running" one"#;
             return Err(format!("{what}: KEYS"));
@@ -85,7 +95,11 @@ fn is_beyond_its_bounds(stamp: &Stamp) -> bool {
 /// The bounds that the files give all their frames. Those of mere moments say nothing.
 pub(super) fn stated(stamps: &[Stamp]) -> Option<Vec<[f64; 2]>> {
     let bounds = stamps.iter().map(|stamp| stamp.bounds_s).collect::<Option<Vec<_>>>();
-    bounds.filter(|bounds| bounds.iter().any(|[from_s, to_s]| from_s < to_s))
+    bounds.filter(|_| stamps.iter().any(has_a_period))
+}
+
+fn has_a_period(stamp: &Stamp) -> bool {
+    stamp.bounds_s.is_some_and(|[from_s, to_s]| from_s < to_s)
 }
 
 /// The bounds of totals that start again each day. The frame at that moment has the whole day before it.

@@ -368,7 +368,7 @@ impl Reading {
                         ),
                         f32::INFINITY => (
                             format!("a marker such as 9999{or_invalid}"),
-                            "Declare it as the variable's `missing_value`".to_owned(),
+                            "Declare it as the variable's `missing_value`. A byte of 255 that is true needs a `valid_max`".to_owned(),
                         ),
                         ..0.0 if is_running => (
                             format!("{mm_h} mm/h"),

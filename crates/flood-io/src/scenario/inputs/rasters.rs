@@ -159,7 +159,9 @@ impl Inputs<'_> {
     /// A VRT says where its tiles are, so only the launcher opens them all, to find the files beside them.
     fn vrt(&mut self, path: &Path, sidecars: &Arc<Mutex<Vec<PathBuf>>>) -> Result<Arc<Mosaic>> {
         let scenario = self.document.path();
-        let mosaic = Arc::new(vrt::open(path, &|vrt, name| beside(vrt.unwrap_or(scenario), name))?);
+        // As in GDAL, the tiles of a linked VRT are beside its target.
+        let find = |vrt: Option<&Path>, name: &str| beside(&vrt.map_or(scenario.into(), crate::files::followed), name);
+        let mosaic = Arc::new(vrt::open(path, &find)?);
         sidecars.lock().extend(mosaic.source.sidecars.iter().cloned());
         if self.flow.is_none() {
             let open = |tile: &_| mosaic.open(tile).map(|(_, source)| sidecars.lock().extend(source.sidecars));

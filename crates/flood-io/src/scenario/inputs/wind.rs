@@ -2,24 +2,33 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::Deserialize;
 use toml::{Spanned, Value};
 
 use super::super::Requirement;
-use super::Inputs;
 use super::radar::FILES;
-use crate::raster::gridded::{Blend, Calendar, Choice, Stack};
-use crate::table::{BEARING, NO_START, WIND_SPEED};
+use super::{Inputs, with};
+use crate::extract::append;
+use crate::raster::gridded::{Blend, Calendar, Choice, Stack, dimensions};
+use crate::table::{BEARING, NO_START, Record, Values, WIND_SPEED, is_short_hole};
 use crate::units::Unit;
+use crate::words::{is_among, words};
 use crate::{Cell, Error, Raster, Result, Series};
 
 const KEY: &str = "wind";
 /// The air's pressure at sea level, in pascals.
 const PRESSURES: [f64; 2] = [85_000.0, 110_000.0];
-/// No two frames are further apart than this many times the closest two.
-const WIDEST_GAP: f64 = 12.0;
+/// The keys that name variables.
+const PARTS: [&str; 3] = ["east", "north", "pressure"];
+/// The words by which a variable says that it is the wind's eastward part, its northward part, or neither.
+const MEANINGS: [&str; 3] = [
+    "eastward zonal x u u10 u10m uas ugrd uwnd uwind",
+    "northward meridional y v v10 v10m vas vgrd vwnd vwind",
+    "speed direction gust",
+];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,8 +49,13 @@ struct GridKeys {
     #[serde(default)]
     select: BTreeMap<String, usize>,
     calendar: Option<Calendar>,
+    #[serde(default)]
+    max_gap_s: f64,
     drag: Option<f64>,
 }
+
+/// The files of one variable, and what to take from them.
+type Files = (Vec<PathBuf>, Choice);
 
 /// The air over the water.
 #[derive(Clone)]
@@ -140,6 +154,16 @@ fn pascals(unit: &str) -> Option<f64> {
     }
 }
 
+/// The first of a variable's [labels](Stack::labels) that says what it is, unless that is one of the [`PARTS`].
+fn contradiction(labels: &[String; 3], part: usize) -> Option<&String> {
+    if PARTS[part] == "pressure" {
+        return Some(&labels[0]).filter(|standard| *standard == "surface_air_pressure");
+    }
+    let meaning = |label: &str| MEANINGS.iter().position(|known| words(label).iter().any(|word| is_among(word, known)));
+    let (label, meaning) = labels.iter().find_map(|label| Some((label, meaning(label)?)))?;
+    (meaning != part).then_some(label)
+}
+
 /// Bearings that turn the short way.
 fn unwound(series: &Series) -> Series {
     let mut points = series.points().to_vec();
@@ -166,10 +190,12 @@ impl Inputs<'_> {
                 let what = "`wind` needs the names of its variables: `east` and `north`, or `pressure`, or all three";
                 return Err(self.document.error(at, what));
             }
+            if keys.east.is_some() && keys.east == keys.north {
+                return Err(self.document.error(at, "`wind` has one variable as both `east` and `north`"));
+            }
             let mut all = [None, None, None];
-            for (place, name) in [&keys.east, &keys.north, &keys.pressure].into_iter().enumerate() {
-                all[place] =
-                    name.as_ref().map(|name| self.air_frames((at, &keys), name, place == 2, terrain)).transpose()?;
+            for (part, files) in self.files_of_air(at, &keys)? {
+                all[part] = Some(self.air_frames((at, &keys), files, part, terrain)?);
             }
             for frames in all.iter().flatten().cloned() {
                 let is_sound =
@@ -182,24 +208,56 @@ impl Inputs<'_> {
         Ok((Wind { air, drag }, requirements))
     }
 
+    /// Each of the [`PARTS`] that is named, with the files that have it and what to take from them. A file may have only
+    /// some of the variables, and a variable only some of the dimensions of `select`.
+    fn files_of_air(&mut self, at: &Spanned<Value>, keys: &GridKeys) -> Result<Vec<(usize, Files)>> {
+        let paths = self.listed(at, KEY, &keys.files, &FILES)?.concat();
+        let names = [&keys.east, &keys.north, &keys.pressure];
+        let found = self.extract(format!("{KEY} {} {names:?}", keys.files), |_| {
+            let of_file = |path: &PathBuf| {
+                let each = names.iter().map(|name| name.as_ref().map_or(Ok(None), |name| dimensions(path, name)));
+                each.collect::<Result<Vec<_>>>()
+            };
+            Ok(append(Vec::new(), &ledgerline_files::in_parallel(&paths, of_file)?))
+        })?;
+        let found: Vec<Vec<Option<Vec<String>>>> = found.value(0..found.len());
+        let has = |part: usize, name: &String| found.iter().flat_map(|file| &file[part]).flatten().any(|it| it == name);
+        let files = |(part, name): (usize, &Option<String>)| {
+            // What fits no variable is kept, so that it is refused.
+            let is_own = |file: &[Option<_>]| {
+                file[part].is_some() || file.iter().all(Option::is_none) || found.iter().all(|it| it[part].is_none())
+            };
+            let own = paths.iter().zip(&found).filter(|(_, file)| is_own(file)).map(|(path, _)| path.clone());
+            let mut select = keys.select.clone();
+            select.retain(|name, _| has(part, name) || !(0..PARTS.len()).any(|other| has(other, name)));
+            Some((part, (own.collect(), Choice { variable: Some(name.clone()?), select, calendar: keys.calendar })))
+        };
+        Ok(names.into_iter().enumerate().filter_map(files).collect())
+    }
+
     fn air_frames(
         &mut self,
         (at, keys): (&Spanned<Value>, &GridKeys),
-        name: &str,
-        is_pressure: bool,
+        (paths, choice): Files,
+        part: usize,
         terrain: &Raster,
     ) -> Result<Frames> {
-        let (document, run) = (self.document, self.run);
+        let (document, run, name) = (self.document, self.run, choice.variable.clone().unwrap_or_default());
         let refuse = |what: String| document.error(at, format_args!("`{KEY}`: `{name:.40}` {what}"));
-        let choice = Choice { variable: Some(name.to_owned()), select: keys.select.clone(), calendar: keys.calendar };
-        let stack = Arc::new(Stack::open(self.listed(at, KEY, &keys.files, &FILES)?.concat(), choice, terrain)?);
+        let stack = Arc::new(Stack::open(paths, choice, terrain)?.for_blends());
+        if let Some(label) = contradiction(&stack.labels, part) {
+            let what = format!("is the `{}`, but the file calls it {label:.60?}", PARTS[part]);
+            let fix =
+                ["Name the wind's eastward part", "Name the wind's northward part", "Name that at sea level"][part];
+            return Err(refuse(format!("{what}. {fix}")));
+        }
         if stack.is_partial() {
             return Err(refuse(format!(
                 "must cover all of the terrain's grid, which spans {}",
                 terrain.grid().extent()
             )));
         }
-        let (unit, range, units) = match is_pressure {
+        let (unit, range, units) = match PARTS[part] == "pressure" {
             true => (pascals(&stack.unit), PRESSURES, r#""Pa" or "hPa""#),
             false => (
                 Unit::of_wind(&stack.unit).filter(|it| it.dimension == WIND_SPEED.unit.dimension).map(|it| it.size),
@@ -227,10 +285,27 @@ impl Inputs<'_> {
                 run.from_s, run.duration_s
             )));
         }
-        let (frames, gap_s) = (&all[earliest.saturating_sub(1)..=last], |[a, b]: &[(f64, _); 2]| b.0 - a.0);
-        let closest_s = all.array_windows().map(gap_s).fold(f64::INFINITY, f64::min);
-        if let Some([from, to]) = frames.array_windows().find(|pair| gap_s(pair) > WIDEST_GAP * closest_s) {
-            return Err(refuse(format!("has no frame from {} s to {} s. Add the files of that time", from.0, to.0)));
+        let (frames, steps) =
+            (&all[earliest.saturating_sub(1)..=last], Vec::from_iter(all.array_windows().map(|[a, b]| [a.0, b.0])));
+        let record = Record {
+            is_dated: true,
+            is_typed: false,
+            is_rain: false,
+            values: Values::Levels,
+            looks_back: false,
+            max_gap_s: 0.0,
+        };
+        // The rule for records needs a regular pace, which a few frames don't show. So a step is also compared with those beside it.
+        let is_lone = |&at: &usize| {
+            let beside = [at.wrapping_sub(1), at + 1].into_iter().filter_map(|other| steps.get(other));
+            let longest_s = beside.map(|[from_s, to_s]| to_s - from_s).reduce(f64::max);
+            longest_s.is_some_and(|longest_s| !is_short_hole([0.0, longest_s], steps[at][1] - steps[at][0]))
+        };
+        let holes = record.frames_over_holes(&steps, &run).map(|(at, _)| at).chain((first - 1..last).filter(is_lone));
+        if let Some([from_s, to_s]) = holes.map(|at| steps[at]).find(|[from_s, to_s]| to_s - from_s > keys.max_gap_s) {
+            let what = format!("has no frame from {from_s} s to {to_s} s. Add the files of that time");
+            let fix = format!("If a straight line will do, write:\n  {KEY} = {}", with(at.get_ref(), "max_gap_s = ?"));
+            return Err(refuse(format!("{what}. {fix}")));
         }
         let mut needed = BTreeMap::<usize, Vec<usize>>::new();
         let past = &all[zero.min(earliest).saturating_sub(1)..earliest.saturating_sub(1)];

@@ -89,7 +89,13 @@ impl Inputs<'_> {
         let layer = Arc::clone(&self.shared.vectors.lines[&request]);
 
         let fix = keys.written(keys.name.as_deref(), r#", unit = "?""#);
-        let unit_m = if keeps_heights { self.unit_of_heights(line, keys.unit.as_deref(), &fix)? } else { f64::NAN };
+        if !keeps_heights && keys.unit.is_some() {
+            let what =
+                r#"`unit` is that of a line's heights, which only a weir with crest_m = "line" reads. Delete it"#;
+            return Err(self.document.error(line, what));
+        }
+        let units = (keys.unit.as_deref(), layer.unit_of_heights_m);
+        let unit_m = if keeps_heights { self.unit_of_heights(line, units, &fix)? } else { f64::NAN };
         let chosen = keys.named(&layer).map_err(refuse)?;
         let points = Vec::from_iter(chosen.iter().flat_map(|part| &layer.points[part.clone()]).copied());
         let placed = layer.place(&points, &ground, grid).map_err(|what| refuse(format!("{what}. {convert}")))?;
@@ -100,12 +106,18 @@ impl Inputs<'_> {
         joined(parts, grid).and_then(|lines| keys.numbered(lines)).map_err(refuse)
     }
 
-    /// The size of the unit of a line's heights. `fix` shows how to state it.
-    pub fn unit_of_heights<T>(&self, at: &toml::Spanned<T>, unit: Option<&str>, fix: &str) -> Result<f64> {
+    /// The size of the unit of a line's heights, by the scenario or else by its file. `fix` shows how to state it.
+    pub fn unit_of_heights<T>(
+        &self,
+        at: &toml::Spanned<T>,
+        (unit, stated_m): (Option<&str>, Option<f64>),
+        fix: &str,
+    ) -> Result<f64> {
         match unit {
             Some(unit) => Measure::Height.size(unit).ok_or_else(|| {
                 self.document.error(at, format_args!(r#"`unit` is {unit:.40?}, and must be one such as "m" or "ft""#))
             }),
+            None if let Some(stated_m) = stated_m => Ok(stated_m),
             None if self.is_in_metres => Ok(1.0),
             None => {
                 let doubt = "the terrain's heights are not in metres, so give the unit of this file's";

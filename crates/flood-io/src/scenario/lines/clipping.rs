@@ -1,6 +1,6 @@
 //! The parts of a line that are on the grid. A levee from a register is longer than a model.
 
-use super::plane::{Point, between, distance};
+use super::plane::{Point, between, distance, within};
 use crate::Grid;
 
 /// A line that leaves the terrain for a point over this many metres away, and further than the terrain is long, has a slip in it.
@@ -18,14 +18,7 @@ pub fn clip(grid: &Grid, line: &[(Point, f64)]) -> Result<Vec<Vec<(Point, f64)>>
         if !length.is_finite() || is_inside(from) != is_inside(to) && length > far {
             return Err(if is_inside(from) { to } else { from });
         }
-        // The shares of the way between which it is on the grid, by the method of Liang and Barsky.
-        let (mut enters, mut leaves) = (0.0_f64, 1.0_f64);
-        for axis in 0..2 {
-            let [one, other] = [low, high].map(|corner| (corner[axis] - from[axis]) / (to[axis] - from[axis]));
-            if !one.is_nan() && !other.is_nan() {
-                (enters, leaves) = (enters.max(one.min(other)), leaves.min(one.max(other)));
-            }
-        }
+        let [enters, leaves] = within([from, to], [low, high]);
         let at = |share: f64| {
             let point = if share == 1.0 { to } else { between(from, to, share) };
             ([0, 1].map(|axis| point[axis].clamp(low[axis], high[axis])), from_m + share * (to_m - from_m))

@@ -6,9 +6,9 @@ use crate::Result;
 use crate::markers::is_like_a_marker;
 
 /// A crest that changes by no more than this from one point to the next leads up to that one.
-const STEP_M: f64 = 1.0;
+pub const STEP_M: f64 = 1.0;
 /// One that changes by more than this has not come by chance to a number such as 999.
-const LEAP_M: f64 = 20.0;
+pub const LEAP_M: f64 = 20.0;
 
 /// The first point whose height is none, by its place. A point has a place in cells and a height, and the `ground` has
 /// `side` pixels along a cell.

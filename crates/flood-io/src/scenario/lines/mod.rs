@@ -23,6 +23,7 @@ use std::sync::Arc;
 pub(super) use banks::BANK_M;
 pub use drowned::Drowning;
 pub use faces::Face;
+pub(super) use heights::{LEAP_M, STEP_M};
 pub use notches::Cut;
 pub use openings::Opening;
 pub(super) use plane::{direction, distance};

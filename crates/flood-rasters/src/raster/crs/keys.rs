@@ -170,6 +170,13 @@ pub(super) fn of_keys(projected: impl IntoIterator<Item = (u16, GeoKeyValue)>) -
     Crs::from_keys(&keys, &tags::of_keys(&keys))
 }
 
+impl Crs {
+    /// One that has only a vertical system, by its EPSG code.
+    pub fn of_heights(code: u16) -> Crs {
+        of_keys([(geokeys::VERTICAL_CS_TYPE, GeoKeyValue::Short(code))])
+    }
+}
+
 pub(super) fn of_code(code: u16) -> Crs {
     match proj_core::lookup_epsg(code.into()).filter(|system| system.is_geographic()) {
         Some(_) => Crs {

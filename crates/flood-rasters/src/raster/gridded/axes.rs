@@ -8,6 +8,8 @@ use crate::words::is_among;
 const STANDARD_NAMES: [&str; 2] =
     ["longitude grid_longitude projection_x_coordinate", "latitude grid_latitude projection_y_coordinate"];
 const NAMES: [&str; 2] = ["x xc lon longitude rlon easting", "y yc lat latitude rlat northing"];
+/// Bounds that were rounded are off by less than this share of a pixel.
+const SLACK: f64 = 0.25;
 
 /// Whether a variable is the true longitude, for side 0, or latitude, for side 1.
 pub(super) fn is_on_globe(variable: &Variable, side: usize) -> bool {
@@ -88,8 +90,8 @@ impl Axis {
             |value: f64, to: f64| if is_circular { value - 360.0 * ((value - to) / 360.0).round() } else { value };
         let mut centres = dataset.read(variable, &variable.all())?;
         (1..centres.len()).for_each(|at| centres[at] = near(centres[at], centres[at - 1]));
-        let bounds = dataset.find(variable.text("bounds")).filter(|bounds| bounds.shape == [centres.len(), 2]);
-        let bounds = bounds.map(|bounds| dataset.read(bounds, &bounds.all())).transpose()?;
+        let named = dataset.find(variable.text("bounds")).filter(|bounds| bounds.shape == [centres.len(), 2]);
+        let bounds = named.map(|bounds| dataset.read(bounds, &bounds.all())).transpose()?;
         let is_reversed = centres[0] > centres[centres.len() - 1];
         let mut pixels: Vec<[f64; 2]> = match bounds {
             Some(bounds) => {
@@ -109,8 +111,19 @@ impl Axis {
                 (0..centres.len()).map(ends).map(|[a, b]| if is_reversed { [b, a] } else { [a, b] }).collect()
             }
         };
+        let slack = |[from, to]: &[f64; 2]| SLACK * (to - from);
+        let holds =
+            |(pixel, centre): (&[f64; 2], &f64)| (pixel[0] - slack(pixel)..=pixel[1] + slack(pixel)).contains(centre);
+        let hold_their_centres = pixels.iter().zip(&centres).all(holds);
         if is_reversed {
             pixels.reverse();
+        }
+        if let Some(Variable { name, .. }) = named
+            && !(hold_their_centres && pixels.array_windows().all(|[one, next]| (next[0] - one[1]).abs() <= slack(one)))
+        {
+            let what =
+                format!("`{name:.40}` doesn't fit `{:.40}`, as if only one was shifted or coarsened", variable.name);
+            return Err(dataset.error(format_args!("{what}. Drop the bounds, as with xarray's `drop_vars`")));
         }
         let edges = Vec::from_iter(pixels.iter().map(|pixel| pixel[0]).chain([pixels[pixels.len() - 1][1]]));
         let is_in_order = centres.is_sorted_by(|a, b| if is_reversed { a > b } else { a < b });
@@ -122,6 +135,11 @@ impl Axis {
         Ok(Axis { edges, is_reversed, is_circular })
     }
 
+    /// The count of its pixels, if they go round the globe. In 32 bits, the ends may miss each other by a little.
+    pub fn of_whole_circle(&self) -> Option<usize> {
+        Some(self.edges.len() - 1).filter(|&count| self.is_circular && self.edges[count] - self.edges[0] > 359.999)
+    }
+
     /// The two pixels whose middles a coordinate is between, and the second one's share. Beyond the outermost, those hold.
     pub fn between(&self, mut at: f64) -> ([usize; 2], f64) {
         let (count, middle) = (self.edges.len() - 1, |pixel: usize| self.edges[pixel].midpoint(self.edges[pixel + 1]));
@@ -131,7 +149,7 @@ impl Axis {
         let own = self.edges.partition_point(|edge| *edge <= at).clamp(1, count) - 1;
         let mut other = if at < middle(own) { own.saturating_sub(1) } else { (own + 1).min(count - 1) };
         let mut apart = middle(other) - middle(own);
-        if other == own && self.is_circular && self.edges[count] - self.edges[0] > 359.999 {
+        if other == own && self.of_whole_circle().is_some() {
             other = count - 1 - own;
             apart = middle(other) - middle(own) + if own == 0 { -360.0 } else { 360.0 };
         }
@@ -149,8 +167,7 @@ impl Axis {
             if self.is_circular {
                 at -= 360.0 * ((at - 0.5 * (first + last)) / 360.0).round();
             }
-            // In 32 bits, the ends of a whole circle may miss each other by a little.
-            is_inside = (first..=last).contains(&at) || (self.is_circular && last - first > 359.999 && at.is_finite());
+            is_inside = (first..=last).contains(&at) || (self.of_whole_circle().is_some() && at.is_finite());
             *hint = self.edges.partition_point(|edge| *edge < at || (goes_up && *edge == at)).clamp(1, count) - 1;
         }
         let pixel = if self.is_reversed { count - 1 - *hint } else { *hint };

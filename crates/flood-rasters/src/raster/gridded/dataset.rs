@@ -16,6 +16,8 @@ use crate::{Error, Result};
 pub const ENDINGS: [&str; 6] = ["nc", "nc4", "cdf", "h5", "hdf5", "zarr"];
 /// The most numbers in one read: the coordinates of a grid of 8,000 by 8,000 pixels.
 const NUMBERS_MAX: usize = 1 << 26;
+/// The attributes that state the numbers of missing values: those of the conventions, and those of GIS programs.
+const MARKERS: [&str; 5] = ["_FillValue", "missing_value", "nodata", "nodatavals", "NoData"];
 
 /// How a dataset is stored.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,6 +65,18 @@ pub(super) struct Variable {
 }
 
 impl Variable {
+    /// One that only holds the attributes of a file or of a group. No other can have its name.
+    pub fn of_group(attributes: Map<String, Value>) -> Variable {
+        Variable {
+            name: "/".to_owned(),
+            dimensions: Vec::new(),
+            shape: Vec::new(),
+            number: None,
+            attributes,
+            default_fill: None,
+        }
+    }
+
     /// An attribute's text, or nothing.
     pub fn text(&self, name: &str) -> &str {
         self.attributes.get(name).and_then(Value::as_str).unwrap_or_default().trim_matches([' ', '\0'])
@@ -147,7 +161,7 @@ impl Dataset {
         Error::in_file(&self.path, what)
     }
 
-    /// Some of a variable's values, unpacked. A missing one is NaN, and one that puts its valid range in doubt is infinite.
+    /// Some of a variable's values, unpacked. A missing one is NaN, and one that is in doubt is infinite.
     pub fn read(&self, variable: &Variable, ranges: &[Range<usize>]) -> Result<Vec<f64>> {
         let count = ranges.iter().fold(1usize, |count, range| count.saturating_mul(range.len()));
         let is_within = ranges.iter().zip(&variable.shape).all(|(range, size)| range.end <= *size);
@@ -200,12 +214,14 @@ fn unpack(variable: &Variable, values: &mut [f64]) {
         _ => stored,
     };
     let is_float = variable.number == Some(Number::Float);
-    let fill = if variable.attributes.contains_key("_FillValue") {
-        variable.number("_FillValue")
-    } else {
-        variable.default_fill
-    };
-    let markers = Vec::from_iter(fill.into_iter().chain(variable.numbers("missing_value")).map(unsigned));
+    let stated = Vec::from_iter(MARKERS.iter().flat_map(|name| variable.numbers(name)));
+    // Bytes have so few numbers that a file may use them all. So their default is in doubt, unless the file tells its markers or its range.
+    let (doubtful, default): (Vec<f64>, _) = variable.default_fill.iter().partition(|fill| **fill == 255.0);
+    let doubtful = doubtful
+        .first()
+        .filter(|_| variable.shape.len() > 1 && stated.is_empty() && variable.limits().next().is_none());
+    let default = default.into_iter().filter(|_| !variable.attributes.contains_key(MARKERS[0]));
+    let markers = Vec::from_iter(stated.into_iter().chain(default).map(unsigned));
     // The marker of a variable of 32 bits is often written with 64.
     let is_marker = |stored: f64| markers.iter().any(|&it| it == stored || (is_float && it as f32 == stored as f32));
     let range = variable.numbers("valid_range");
@@ -232,6 +248,8 @@ fn unpack(variable: &Variable, values: &mut [f64]) {
         let is_invalid = is_beyond(if is_of_values { *value } else { stored }, noise) && !is_small;
         if is_marker(stored) || stored.abs() > 1e30 {
             *value = f64::NAN;
+        } else if doubtful == Some(&stored) {
+            *value = f64::INFINITY;
         } else if is_invalid {
             // xarray keeps a range as it is when the values change their unit. So only a usual flag is surely one.
             let may_be_meant = if is_of_values { *value } else { stored } > most

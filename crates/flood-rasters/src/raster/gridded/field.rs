@@ -38,8 +38,7 @@ pub(super) struct Field {
 
 impl Field {
     pub fn open(path: &Path, choice: &Choice) -> Result<Field> {
-        let wanted = choice.variable.as_deref().unwrap_or_default().trim_start_matches('/');
-        let (group, name) = wanted.rsplit_once('/').unwrap_or(("", wanted));
+        let (group, name) = split(choice.variable.as_deref().unwrap_or_default());
         let dataset = Dataset::open(path, group)?;
         let (variable, map) = choose(&dataset, name)?;
         let (times, addend) = times::find(&dataset, variable, map).unzip();
@@ -165,6 +164,18 @@ impl Field {
         let store = &self.dataset.store;
         [store.take_used(), store.files(self.variable(), &self.ranges(frame, pixels))].concat()
     }
+}
+
+/// A variable's group, and its name in that.
+fn split(variable: &str) -> (&str, &str) {
+    let path = variable.trim_start_matches('/');
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+/// The names of a variable's dimensions, if a file has it.
+pub fn dimensions(path: &Path, variable: &str) -> Result<Option<Vec<String>>> {
+    let (group, name) = split(variable);
+    Ok(Dataset::open(path, group)?.find(name).map(|variable| variable.dimensions.clone()))
 }
 
 /// The variable of a name, or with no name the only one on a map, and its dimensions along x and y.

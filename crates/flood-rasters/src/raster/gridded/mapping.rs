@@ -1,5 +1,6 @@
 //! A variable's coordinate system, from its `grid_mapping`, by appendix F of the conventions.
 
+use super::axes::{Coordinates, is_on_globe};
 use super::dataset::{Dataset, Variable};
 use crate::raster::Crs;
 
@@ -107,7 +108,14 @@ pub(super) fn variable<'a>(dataset: &'a Dataset, of: &Variable) -> Option<&'a Va
     let name = of.text("grid_mapping").split(':').next().unwrap_or_default().trim();
     let is_one = |it: &&Variable| ["grid_mapping_name"].iter().chain(&TEXTS[..2]).any(|name| !it.text(name).is_empty());
     // Programs drop the attribute more often than the variable.
-    dataset.find(name).or_else(|| dataset.variables.iter().find(is_one))
+    let named = dataset.find(name).or_else(|| dataset.variables.iter().find(is_one));
+    // Others give the system to the whole file, or to a variable that has nothing else.
+    let states_one = |it: &Variable| !matches!(Mapping::stated(it, 1.0), Mapping::Unknown);
+    let is_in_degrees = || Coordinates::of(dataset, of).and_then(|it| it.axes).is_none_or(|[x, _]| is_on_globe(x, 0));
+    let has_own =
+        || !name.is_empty() || states_one(of) || Coordinates::of(dataset, of).is_some_and(|it| it.swath.is_some());
+    let bare = || dataset.variables.iter().find(|it| it.shape.iter().all(|size| *size == 1) && states_one(it));
+    named.or_else(|| bare().filter(|_| !has_own() && !is_in_degrees()))
 }
 
 /// A projection in PROJ's own words. Radar services give the earth's size in kilometres there, to get x and y in those.

@@ -20,7 +20,7 @@ mod zarr;
 
 pub use calendars::Calendar;
 pub use dataset::{ENDINGS, Format};
-pub use field::Choice;
+pub use field::{Choice, dimensions};
 pub use placing::Blend;
 pub use stack::Stack;
 pub use times::Stamp;

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use hdf5_reader::error::Error as Hdf5Error;
 use hdf5_reader::{FilterRegistry, Hdf5File};
 use netcdf_reader::{
-    NcAttrValue, NcFile, NcOpenOptions, NcSliceInfo, NcSliceInfoElem, NcType, NcVariable, Storage, StorageBuffer,
+    NcAttrValue, NcAttribute, NcFile, NcOpenOptions, NcSliceInfo, NcSliceInfoElem, NcType, NcVariable, Storage,
+    StorageBuffer,
 };
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::blosc;
 use super::cache::{CACHE_BYTES, CHUNK_BYTES_MAX, Cache};
@@ -27,8 +28,11 @@ const FEW_CHUNKS: usize = 512;
 /// About how many numbers are then read at once.
 const SLAB_NUMBERS: usize = 1 << 19;
 
-/// A file, as the library reads it.
-struct Stored(Bytes);
+/// The longest header of NetCDF 3.
+const HEADER_BYTES_MAX: u64 = 64 << 20;
+
+/// A file, as the library reads it, and the least number of bytes that a read from its start gets.
+struct Stored(Bytes, usize);
 
 impl Storage for Stored {
     fn len(&self) -> u64 {
@@ -36,7 +40,7 @@ impl Storage for Stored {
     }
 
     fn read_range(&self, offset: u64, len: usize) -> Result<StorageBuffer, Hdf5Error> {
-        Ok(StorageBuffer::from_vec(self.0.range(offset, len)?))
+        Ok(StorageBuffer::from_vec(self.0.range(offset, if offset == 0 { len.max(self.1) } else { len })?))
     }
 }
 
@@ -50,26 +54,36 @@ struct NetCdf {
     slabs: Cache<(String, Vec<Range<usize>>), Vec<f64>>,
 }
 
-pub(super) fn open(path: &Path, group: &str) -> Result<Group> {
+fn options() -> NcOpenOptions {
     let mut filters = FilterRegistry::new();
     filters.register(
         BLOSC,
         Box::new(|_, stored, _| blosc::decode(stored, CHUNK_BYTES_MAX).map_err(Hdf5Error::InvalidData)),
     );
     filters.register(ZSTANDARD, Box::new(|_, stored, _| Ok(super::zarr::unzstd(stored, CHUNK_BYTES_MAX)?)));
-    let options = NcOpenOptions {
+    NcOpenOptions {
         // A frame of a continent's radar is one chunk of 100 MB.
         chunk_cache_bytes: 2 * CACHE_BYTES,
         chunk_cache_slots: 1 << 14,
         filter_registry: Some(filters),
         max_chunk_bytes: CHUNK_BYTES_MAX,
         ..NcOpenOptions::default()
-    };
-    let bytes = Arc::new(Stored(Bytes::open(path)?));
-    let file = NcFile::from_storage_with_options(bytes.clone(), options).map_err(|error| unreadable(path, error))?;
+    }
+}
+
+pub(super) fn open(path: &Path, group: &str) -> Result<Group> {
+    let bytes = Arc::new(Stored(Bytes::open(path)?, 0));
+    let mut file = NcFile::from_storage_with_options(bytes.clone(), options());
+    // The library takes an attribute of NetCDF 3 for damaged if it crosses the end of what it has read so far.
+    if file.is_err() && bytes.0.start(3).is_ok_and(|start| start == b"CDF") {
+        let with_header = Stored(Bytes::open(path)?, bytes.len().min(HEADER_BYTES_MAX) as usize);
+        file = NcFile::from_storage_with_options(Arc::new(with_header), options());
+    }
+    let file = file.map_err(|error| unreadable(path, error))?;
     let root = file.root_group().map_err(|error| unreadable(path, error))?;
     let own = root.group(group).ok_or_else(|| Error::in_file(path, format_args!("it has no group `{group:.40}`")))?;
-    let variables = Vec::from_iter(own.variables.iter().map(variable));
+    let mut variables = Vec::from_iter(own.variables.iter().map(variable));
+    variables.push(Variable::of_group(attributes(&own.attributes)));
     let group = if group.is_empty() { String::new() } else { format!("{group}/") };
     // NetCDF 3 has no chunks, and is no HDF5 file.
     let hdf5 = Hdf5File::from_storage(bytes).ok();
@@ -96,31 +110,36 @@ fn unreadable(path: &Path, error: netcdf_reader::Error) -> Error {
 }
 
 fn variable(variable: &NcVariable) -> Variable {
-    // A cell that was never written has its type's default. Bytes have none, and that of floats is over 1e30.
+    // A cell that was never written has its type's default. That of floats is over 1e30, and signed bytes have none.
     let (number, default_fill) = match variable.dtype {
         NcType::Float | NcType::Double => (Some(Number::Float), None),
         NcType::Byte => (Some(Number::Signed(8)), None),
         NcType::Short => (Some(Number::Signed(16)), Some(-32_767.0)),
         NcType::Int => (Some(Number::Signed(32)), Some(-2_147_483_647.0)),
         NcType::Int64 => (Some(Number::Signed(64)), Some(-9_223_372_036_854_775_806.0)),
-        NcType::UByte | NcType::UInt64 => (Some(Number::Unsigned), None),
+        NcType::UByte => (Some(Number::Unsigned), Some(255.0)),
+        NcType::UInt64 => (Some(Number::Unsigned), Some(18_446_744_073_709_551_614.0)),
         NcType::UShort => (Some(Number::Unsigned), Some(65_535.0)),
         NcType::UInt => (Some(Number::Unsigned), Some(4_294_967_295.0)),
         _ => (None, None),
-    };
-    let value = |value: &NcAttrValue| match (value, value.as_f64_vec()) {
-        (NcAttrValue::Floats(_) | NcAttrValue::Doubles(_), Some(numbers)) => Value::from(numbers),
-        (_, Some(numbers)) => Value::from_iter(numbers.into_iter().map(|number| number as i64)),
-        (_, None) => Value::from(value.as_string()),
     };
     Variable {
         name: variable.name.clone(),
         dimensions: variable.dimensions.iter().map(|dimension| dimension.name.clone()).collect(),
         shape: variable.dimensions.iter().map(|dimension| dimension.size as usize).collect(),
         number,
-        attributes: variable.attributes.iter().map(|it| (it.name.clone(), value(&it.value))).collect(),
+        attributes: attributes(&variable.attributes),
         default_fill,
     }
+}
+
+fn attributes(all: &[NcAttribute]) -> Map<String, Value> {
+    let value = |value: &NcAttrValue| match (value, value.as_f64_vec()) {
+        (NcAttrValue::Floats(_) | NcAttrValue::Doubles(_), Some(numbers)) => Value::from(numbers),
+        (_, Some(numbers)) => Value::from_iter(numbers.into_iter().map(|number| number as i64)),
+        (_, None) => Value::from(value.as_string()),
+    };
+    all.iter().map(|it| (it.name.clone(), value(&it.value))).collect()
 }
 
 impl Store for NetCdf {

@@ -57,7 +57,16 @@ impl Blend {
 }
 
 impl Placing {
-    /// Those of some places of the terrain's grid, among [`Self::pixels`].
+    /// On a whole circle of longitudes, the first column and the last are neighbours. A window that has one takes them all.
+    pub fn reach_round_the_globe(&mut self) {
+        if let Some(cols) = self.axes[0].of_whole_circle()
+            && (self.pixels.col == 0 || self.pixels.col_range().end == cols as isize)
+        {
+            (self.pixels.col, self.pixels.cols) = (0, cols);
+        }
+    }
+
+    /// Those of some places of the terrain's grid, among [`Self::pixels`]. A place off that grid takes the nearest of them.
     pub fn blends(&self, places: &[[f64; 2]]) -> Vec<Blend> {
         let (grid, all) = (self.terrain.grid(), self.pixels);
         let on_map = |&[col, row]: &[f64; 2]| (grid.west + col * grid.cell_width, grid.north - row * grid.cell_height);

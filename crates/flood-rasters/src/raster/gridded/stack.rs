@@ -23,6 +23,8 @@ pub struct Stack {
     placed_by: Vec<Map<String, Value>>,
     /// The variable's name.
     pub name: String,
+    /// What it is, by its `standard_name`, its `long_name` and its own.
+    pub labels: [String; 3],
     /// Its unit, as it is written.
     pub unit: String,
     /// Whether its times are dates, if it has any.
@@ -40,6 +42,7 @@ impl Stack {
         let (placing, landmarks) = (Placing::new(&first, terrain)?, first.landmarks()?);
         let variable = first.variable();
         let (name, unit, is_dated) = (variable.name.clone(), variable.text("units").to_owned(), first.is_dated());
+        let labels = [variable.text("standard_name"), variable.text("long_name"), &name].map(str::to_owned);
         let (fields, described_by) =
             (Vec::from_iter(paths.iter().map(|_| Slot::new())), first.files(0, Window::new(0, 0, 0, 0)));
         let (placed_by, has_limits) = (first.placed_by(), variable.limits().next().is_some());
@@ -52,11 +55,18 @@ impl Stack {
             landmarks,
             placed_by,
             name,
+            labels,
             unit,
             is_dated,
             has_limits,
             described_by,
         })
+    }
+
+    /// The same, with all the [pixels](Self::pixels) that its [blends](Self::blends) need.
+    pub fn for_blends(mut self) -> Stack {
+        self.placing.reach_round_the_globe();
+        self
     }
 
     fn field(&self, file: usize) -> Result<Arc<Field>> {

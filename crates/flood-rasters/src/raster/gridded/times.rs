@@ -93,6 +93,7 @@ pub(super) fn read(
     let of_frame = |values: &[f64], frame: usize| values[frame % values.len()];
     let own_s = seconds(times, &times.all(), times)?;
     let times_s = Vec::from_iter(own_s.iter().enumerate().map(|(frame, own_s)| own_s + of_frame(&added_s, frame)));
+    check_others(dataset, times, &own_s, calendar)?;
     // A forecast's periods may be stated only for its lead times.
     let is_its_lead = |it: &&Variable| {
         (is_a_lead(it) || is_elapsed(it)) && it.dimensions.iter().all(|name| times.dimensions.contains(name))
@@ -116,6 +117,34 @@ pub(super) fn read(
         Stamp { time_s, bounds_s: Some([a.min(b), a.max(b)]) }
     };
     Ok(times_s.into_iter().enumerate().map(stamp).collect())
+}
+
+/// Refuses a variable that also tells the frames' dates, and tells others. Beside lead times, it may be the time of issue.
+fn check_others(dataset: &Dataset, times: &Variable, own_s: &[f64], calendar: Option<Calendar>) -> Result<()> {
+    let is_the_time = |it: &Variable| match it.text("standard_name") {
+        "" => is_among(&it.name.to_lowercase(), "time valid_time"),
+        standard => standard == "time",
+    };
+    let is_a_rival =
+        |it: &&Variable| it.name != times.name && it.dimensions == times.dimensions && is_dated(it) && is_the_time(it);
+    let leads = || dataset.variables.iter().filter(|it| is_a_lead(it));
+    for other in dataset.variables.iter().filter(is_a_rival).filter(|_| is_dated(times) && is_the_time(times)) {
+        let theirs_s = seconds(dataset, other, &other.all(), other, calendar)?;
+        let is_apart_by = |leads_s: &[f64]| {
+            own_s
+                .iter()
+                .zip(&theirs_s)
+                .zip(leads_s.iter().cycle())
+                .all(|((own_s, theirs_s), lead_s)| own_s - theirs_s == *lead_s)
+        };
+        let explains =
+            |lead: &Variable| seconds(dataset, lead, &lead.all(), lead, None).is_ok_and(|it| is_apart_by(&it));
+        if !is_apart_by(&[0.0]) && !leads().any(explains) {
+            let what = format!("`{:.40}` and `{:.40}` give its frames different times", times.name, other.name);
+            return Err(dataset.error(format_args!("{what}. Drop whichever is wrong, as with xarray's `drop_vars`")));
+        }
+    }
+    Ok(())
 }
 
 fn bounds_of<'a>(dataset: &'a Dataset, times: &Variable) -> Option<&'a Variable> {

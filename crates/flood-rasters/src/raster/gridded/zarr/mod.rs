@@ -54,6 +54,8 @@ pub(super) fn open(folder: &Path) -> Result<Group> {
             arrays.insert(name, array);
         }
     }
+    let own = read(folder.join("zarr.json"))?.map(|json| json["attributes"].clone()).or(read(folder.join(".zattrs"))?);
+    variables.extend(own.and_then(|own| own.as_object().cloned()).map(Variable::of_group));
     // These tell a node that its copy of the folder, or of the one around it, is a store.
     let marks =
         folder.ancestors().take_while(|it| is_a_store(it)).flat_map(|it| [it.join(".zgroup"), it.join("zarr.json")]);
