@@ -12,6 +12,8 @@ const MARK: &str = "ledgerline-agent";
 pub const STORE: &str = "files";
 pub const REGISTRY: &str = "registry";
 pub const CONFIRMED: &str = "confirmed";
+pub const REVOKED: &str = "revoked";
+pub const TRUSTED: &str = "trusted";
 pub const ENVIRONMENTS: &str = "environments";
 /// Releases up to 0.4.0 left no mark, but always the first of these.
 const OLDER_MARKS: [&str; 2] = ["files/v1", "registry/raft.log"];
@@ -48,7 +50,20 @@ pub fn check_name(dir: &Path, name: &str) -> Result<()> {
 
 /// Marks a folder that was emptied under its agent, if it holds only what that agent may have written since. It blocks.
 pub fn mark_again(dir: &Path, name: &str) {
-    let own = [STORE, REGISTRY, ENVIRONMENTS, "runs", "logs", "probe", "cluster", "cluster.new", CONFIRMED];
+    let own = [
+        STORE,
+        REGISTRY,
+        ENVIRONMENTS,
+        "runs",
+        "logs",
+        "probe",
+        "cluster",
+        "cluster.new",
+        CONFIRMED,
+        REVOKED,
+        "revoked.new",
+        TRUSTED,
+    ];
     let is_own =
         |entry: std::io::Result<fs::DirEntry>| entry.is_ok_and(|it| own.iter().any(|own| it.file_name() == *own));
     if fs::read_dir(dir).is_ok_and(|mut entries| entries.all(is_own)) {

@@ -26,6 +26,7 @@ mod stopwatch;
 mod supply;
 mod tenants;
 mod thin;
+mod trust;
 mod turns;
 mod uplink;
 mod watchdog;
@@ -65,6 +66,7 @@ use self::notice::Notice;
 pub use self::packing::Remains;
 use self::revoked::Revocations;
 use self::runs::Runs;
+use self::trust::Trust;
 
 /// How long a client's connection may stay unused.
 const CLIENT_IDLE: Duration = Duration::from_secs(600);
@@ -91,6 +93,8 @@ pub struct Config {
     pub bookmarks: PathBuf,
     /// A machine's credentials.
     pub credentials: Credentials,
+    /// Their file. What must outlast `dir` is noted beside it.
+    pub credentials_file: PathBuf,
     /// Where the agent listens. Its nodes listen on the same interface.
     pub listen: SocketAddr,
     /// Where other machines reach the agent.
@@ -140,6 +144,8 @@ pub struct Agent {
     /// Why it was elected and could not lead, until there is a leader again.
     cant_lead: watch::Sender<Option<String>>,
     revoked: Revocations,
+    kept_revocations: Arc<revoked::Kept>,
+    trust: Trust,
     notice: Notice,
     /// The watchdog has waited long for a sync.
     slow_sync: tokio::sync::Notify,
@@ -170,6 +176,7 @@ pub async fn run(
     let dialer = Dialer::new(&config.credentials)?;
     let memory = disk::load(&dir.join(uplink::MEMORY_FILE)).inspect_err(|error| log(error)).unwrap_or_default();
     let (name, address, size) = (config.name.clone(), config.advertise, config.size);
+    let config = Config { dir: dir.clone(), ..config };
     let agent = Arc::new(Agent {
         profile: Profile {
             name,
@@ -192,7 +199,9 @@ pub async fn run(
         cant_lead: watch::Sender::new(None),
         revoked: Revocations::default(),
         notice: Notice::default(),
-        config: Config { dir, ..config },
+        kept_revocations: revoked::Kept::open(dir.join(folder::REVOKED)),
+        trust: Trust::open(&config),
+        config,
     });
     let switchboard = Switchboard::default();
     let runs = Runs::new(agent.clone(), hosting, switchboard.clone())?;
@@ -242,6 +251,7 @@ impl Agent {
     /// Why this machine's member of the registry takes no part for now.
     fn waits(&self) -> Option<String> {
         let waits = self.group.borrow().as_ref().and_then(|group| group.status().borrow().waits.clone());
+        let waits = waits.map(|why| if self.trust.is_spent { format!("{why}. {}", trust::SPENT) } else { why });
         waits.or_else(|| self.cant_lead.borrow().clone())
     }
 
@@ -363,7 +373,7 @@ impl Agent {
         let (seeds, errors) = seeds::look_up(self, &hints).await;
         errors.into_iter().for_each(log);
         let (found_seeds, seeds) = watch::channel(seeds);
-        let (id, bookmarks, trust_disk) = (machine_id(name), self.config.bookmarks.clone(), self.config.trust_disk);
+        let (id, bookmarks, trust_disk) = (machine_id(name), self.config.bookmarks.clone(), self.trust.holds.clone());
         let dialer = self.dialer.clone();
         let config = ledgerline_raft::Config {
             id,

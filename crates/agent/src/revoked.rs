@@ -1,12 +1,19 @@
-//! Serving modelers only while this agent would have heard that they are revoked.
+//! Serving modelers only while this agent would have heard that they are revoked, and keeping that for a registry that
+//! may lose it.
 
 use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_host::disk;
 use ledgerline_registry::Revoked;
 use ledgerline_wire::credentials::Role;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
+
+use super::log;
 
 /// How long the leader's list holds after its last word. That outlasts an election.
 const LEASE: Duration = Duration::from_secs(8);
@@ -50,6 +57,36 @@ impl Revocations {
             biased;
             () = ended => Ok(()),
             done = work => done,
+        }
+    }
+}
+
+/// The revocations that this machine has on its disk.
+pub struct Kept {
+    path: PathBuf,
+    list: Mutex<ledgerline_registry::Revocations>,
+    writing: Mutex<()>,
+}
+
+impl Kept {
+    /// It blocks.
+    pub fn open(path: PathBuf) -> Arc<Self> {
+        let list = disk::load(&path).inspect_err(|error| log(error)).ok().flatten().unwrap_or_default();
+        Arc::new(Self { path, list: Mutex::new(list), writing: Mutex::default() })
+    }
+
+    pub fn get(&self) -> ledgerline_registry::Revocations {
+        self.list.lock().clone()
+    }
+
+    /// Stores them in the background. If that fails, the other machines have them.
+    pub fn set(self: &Arc<Self>, list: ledgerline_registry::Revocations) {
+        if std::mem::replace(&mut *self.list.lock(), list.clone()) != list {
+            let kept = self.clone();
+            tokio::task::spawn_blocking(move || {
+                let _writing = kept.writing.lock();
+                let _ = disk::store(&kept.path, &kept.get()).inspect_err(|error| log(error));
+            });
         }
     }
 }

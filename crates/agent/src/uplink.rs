@@ -47,7 +47,8 @@ pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
             None => find_leader(agent).await,
         };
         let cluster = agent.memory.borrow().cluster;
-        let hello = Hello { profile: agent.profile.clone(), cluster, confirmed: agent.witness.known() };
+        let (confirmed, revocations) = (agent.witness.known(), agent.kept_revocations.get());
+        let hello = Hello { profile: agent.profile.clone(), cluster, confirmed, revocations };
         let greet = async {
             let mut link = agent.dialer.dial(leader, Service::Agent).await?;
             io::Result::Ok((link.call(&hello, FRAME_BYTES, WELCOME_LIMIT).await?, link))
@@ -61,6 +62,10 @@ pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
             Ok((Verdict::Welcome { cluster }, link)) => {
                 remember(agent, |memory| memory.cluster = Some(cluster));
                 agent.cant_lead.send_replace(None);
+                if agent.config.trust_disk {
+                    let agent = agent.clone();
+                    tokio::task::spawn_blocking(move || agent.trust.spend());
+                }
                 log(format_args!("in session with the leader at {leader}"));
                 let ended = converse(agent, runs, link).await;
                 runs.disconnect();
@@ -191,6 +196,7 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         Down::Confirmed(confirmed) => {
             agent.group.borrow().iter().for_each(|group| _ = group.witness(confirmed));
             bear_witness(agent, Some(confirmed));
+            agent.trust.hear(confirmed);
         }
         Down::Open(run, opening) => runs.open(run, opening),
         Down::Command(run, command) => runs.obey(run, &command),
@@ -205,6 +211,7 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         }
         Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),
         Down::Revoked(revoked) => agent.revoked.set(revoked),
+        Down::Revocations(list) => agent.kept_revocations.set(list),
         Down::Released => agent.notice.released.notify_one(),
     }
 }

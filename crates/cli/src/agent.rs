@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long)]
     found: bool,
     /// Vouch that --dir was not put back from an image, so that the registry goes on without a voter that is gone. It
-    /// also gives up confirmed work that no voter has any more
+    /// also gives up confirmed work that no voter has any more. It works once, until the agent has been started without it
     #[arg(long)]
     trust_disk: bool,
     /// This machine's name in the cluster [default: its host name]
@@ -181,6 +181,7 @@ async fn configure(args: Args) -> Result<Config> {
         node_ports: args.node_ports,
         join: args.join,
         found: args.found.then(|| args.credentials.with_added_extension("founded")),
+        credentials_file: args.credentials,
         anchor,
         trust_disk: args.trust_disk,
         zone: args.zone.or_else(crate::cluster::zone_in_slurm),

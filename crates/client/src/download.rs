@@ -29,6 +29,8 @@ pub(super) struct Download {
     pub folder: Folder,
     /// The files to get, unless all are wanted.
     pub only: Option<Only>,
+    /// The release that has computed the results, once they are published.
+    pub release: Option<String>,
     intake: Arc<Intake>,
     /// Each node's part, and what it holds once it has arrived.
     parts: Vec<(Blob, Option<Part>)>,
@@ -43,6 +45,7 @@ impl Download {
             intake: folder.intake().into(),
             folder,
             only: None,
+            release: None,
             parts: Vec::new(),
             early_parts: HashSet::new(),
             last_arrival: Instant::now(),
@@ -99,7 +102,7 @@ impl Download {
         }
         // The program's own fields, such as its notes, come with the parts.
         let written = tokio::task::block_in_place(|| self.folder.complete(&self.intake, parts, report))?;
-        (report.extra, report.error) = (written.extra, written.error);
+        (report.extra, report.error, self.release) = (written.extra, written.error, Some(written.provenance.release));
         Ok(None)
     }
 

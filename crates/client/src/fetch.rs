@@ -93,6 +93,11 @@ impl Cluster {
                 } else if let Some(lost) = finished? {
                     return Box::pin(self.conclude(&lost, Some(download))).await;
                 }
+                download
+                    .release
+                    .and_then(|it| crate::store::other_release(run, &it))
+                    .into_iter()
+                    .for_each(|it| self.note(it));
                 if download.only.is_none() {
                     fetched::note(&self.connect, run.id);
                 }

@@ -42,6 +42,14 @@ impl Cluster {
     }
 }
 
+/// The warning for results that a run has only fetched from its store, and that another `release` has computed. The run's log
+/// says more, but not at a `fetch`, or under a leader of 0.7.
+pub(crate) fn other_release(run: &RunView, release: &str) -> Option<String> {
+    let own = &run.provenance.as_ref()?.release;
+    (run.store.is_some() && run.view.counters.tasks_executed == 0 && release != own)
+        .then(|| printable(&format!("warning: these are the stored results of release {release}, and not of {own}")))
+}
+
 /// Fails if the cluster has work of the run that is still to be stored.
 pub fn ensure_stored(store: &StoreView, run: &RunView) -> Result<()> {
     if store.backlog.is_some() {

@@ -8,7 +8,7 @@ use ledgerline_api::{Reply, RunId};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{MachineId, SaveEvery};
 use ledgerline_queue::{Budget, Disks, Survey, Tenant};
-use ledgerline_registry::{ADMIN, Edit, Registry, Run};
+use ledgerline_registry::{ADMIN, Edit, Registry, Removal, Run};
 use ledgerline_wire::credentials::Role;
 use tokio::time::{Instant, sleep};
 
@@ -198,6 +198,12 @@ impl Leader {
         let mut since = Instant::now();
         loop {
             sleep(TICK).await;
+            if self.group.peek(Registry::doubts_age) {
+                self.commit(Edit::Limit(Limit::ResultsAge(None))).await;
+                log(
+                    "work was given up, so results are kept for ever until the admin gives `cluster keep-results` again",
+                );
+            }
             match self.group.peek(|registry| registry.limits.results_age) {
                 None => since = Instant::now(),
                 Some(age) if since.elapsed() >= (age / AGE_STEPS).min(LONGEST_STEP) => {
@@ -213,11 +219,9 @@ impl Leader {
     }
 
     async fn remove_expired(&self) {
-        let has_expired = |registry: &Registry, id| registry.time_left(id) == Some(Duration::ZERO);
-        let expired = self.group.peek(|it| Vec::from_iter(it.runs.keys().copied().filter(|&id| has_expired(it, id))));
-        for id in expired {
-            // The admin may lift the age meanwhile.
-            if self.group.peek(|registry| has_expired(registry, id)) && self.remove(&Role::Admin, id).await.is_ok() {
+        let may_go = |registry: &Registry, id| registry.may_remove(id, Removal::Aged).is_ok();
+        for id in self.group.peek(|it| Vec::from_iter(it.runs.keys().copied().filter(|&id| may_go(it, id)))) {
+            if self.remove(&Role::Admin, id, Removal::Aged).await.is_ok() {
                 log(format_args!("run {id} is removed, since its results have reached their age"));
             }
         }

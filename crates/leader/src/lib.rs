@@ -25,6 +25,7 @@ mod reach;
 mod repair;
 mod requests;
 mod resume;
+mod revocations;
 mod runner;
 mod schedule;
 mod sessions;
@@ -51,7 +52,7 @@ use ledgerline_api::{Line, Load, RunId};
 use ledgerline_coordinator::MachineId;
 use ledgerline_queue::{Gauge, Intent, Room};
 use ledgerline_raft::{Group, Machine};
-use ledgerline_registry::{Change, Edit, Log, Profile, Registry, machine_id};
+use ledgerline_registry::{Change, Edit, Log, Profile, Registry, Revocations, machine_id};
 use ledgerline_stores::Place;
 use ledgerline_wire::link::Dialer;
 use parking_lot::Mutex;
@@ -116,6 +117,8 @@ pub struct Leader {
     live: Mutex<Live>,
     /// Held from the check of a change of standing until its commit, so that two can't both pass the check.
     changing_standing: tokio::sync::Mutex<()>,
+    /// Held during a revocation or a reinstatement, so that one which is given back can't undo the admin's later word.
+    revoking: tokio::sync::Mutex<()>,
     /// Tells the queue that a run or some room may have turned up.
     requeue: Notify,
     /// Changes whenever a run or a repair ends, or a run is delivered.
@@ -146,6 +149,8 @@ struct Live {
     gauges: HashMap<RunId, Gauge>,
     /// The machine of another cluster that called last, and when.
     stranger: Option<(String, Instant)>,
+    /// The revocations that agents have given back, until they are committed.
+    given_back: Revocations,
     load: Load,
 }
 
@@ -176,6 +181,7 @@ impl Leader {
             over: CancellationToken::new(),
             live: Mutex::new(Live { members, ..Live::default() }),
             changing_standing: Default::default(),
+            revoking: Default::default(),
             requeue: Notify::new(),
             endings: watch::Sender::new(()),
         });

@@ -7,8 +7,8 @@ use futures_util::future::join_all;
 use ledgerline_api::{Location, Reply, Request, RunId, RunView};
 use ledgerline_coordinator::{MachineId, Outcome};
 use ledgerline_core::{Incarnation, NodeId};
-use ledgerline_registry::session::{Answer, Ask, Down};
-use ledgerline_registry::{ADMIN, Edit, Ending, Log, Registry, Run, Stage};
+use ledgerline_registry::session::{Answer, Ask};
+use ledgerline_registry::{ADMIN, Edit, Ending, Log, Obstacle, Registry, Removal, Run, Stage};
 use ledgerline_wire::credentials::Role;
 
 use super::files::COPIES;
@@ -45,8 +45,12 @@ impl Leader {
 
     async fn dispatch(self: &Arc<Self>, role: &Role, request: Request) -> Verdict {
         // A revoked client may still find the leader. Otherwise it would never be told why it is refused.
-        if !matches!(request, Request::Leader) && self.group.peek(|registry| registry.revoked.includes(role)) {
-            return Err(format!("the credentials of {role} have been revoked: ask the cluster's admin"));
+        if !matches!(request, Request::Leader) && matches!(role, Role::Modeler(_)) {
+            // A machine may know of a revocation that the registry has lost.
+            self.hear_witnesses().await;
+            if self.with(|live, registry| live.revoked(registry).includes(role)) {
+                return Err(format!("the credentials of {role} have been revoked: ask the cluster's admin"));
+            }
         }
         if matches!(request, Request::Submit(_) | Request::Runs)
             && let Some(doubt) = self.doubt_of_founding()
@@ -86,11 +90,12 @@ impl Leader {
             Request::Restock(id, sources) => self.restock(role, id, &sources).await,
             Request::Remove(id) => {
                 if self.with_run(id, |_, _, run| may_change(role, id, run)).is_ok() {
-                    self.store_last_work(id).await?;
+                    self.await_last_work(id).await;
                 }
-                self.remove(role, id).await
+                let why = self.with(|live, registry| live.asked_to_remove(registry, id));
+                self.remove(role, id, why).await
             }
-            Request::Discard(id) => self.remove(role, id).await,
+            Request::Discard(id) => self.remove(role, id, Removal::Forced).await,
             Request::RemoveLost(id) => self.remove_lost(role, id).await,
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
@@ -263,7 +268,7 @@ impl Leader {
         }
     }
 
-    pub(super) async fn remove(&self, role: &Role, id: RunId) -> Verdict {
+    pub(super) async fn remove(&self, role: &Role, id: RunId, why: Removal) -> Verdict {
         let not_ended = || format!("run {id} has not ended: cancel it first, or wait for it");
         let is_unknown =
             |registry: &Registry| (1..=registry.last_run).contains(&id) && !registry.runs.contains_key(&id);
@@ -272,16 +277,19 @@ impl Leader {
         } else if *role == Role::Admin && self.group.peek(is_unknown) {
             return self.remove_lost(role, id).await;
         }
-        let blobs = self.with_run(id, |_, _, run| {
+        let permitted = self.with_run(id, |live, registry, run| {
             may_change(role, id, run)?;
-            run.ending().ok_or_else(not_ended)?;
-            Ok(run.needs().into_iter().chain(run.spec.package.shipped()).collect())
+            let permit = registry.may_remove(id, why).map_err(|obstacle| match obstacle {
+                Obstacle::NotEnded | Obstacle::NotAged => not_ended(),
+                Obstacle::Unstored => live.refusal_for_store(id, run),
+            })?;
+            Ok((permit, Vec::from_iter(run.needs().into_iter().chain(run.spec.package.shipped()))))
         });
-        let blobs: Vec<_> = match blobs {
+        let (permit, blobs) = match permitted {
             Err(_) if self.group.peek(|registry| registry.is_removed(id)) => return Ok(Reply::Done),
-            blobs => blobs?,
+            permitted => permitted?,
         };
-        self.commit(Edit::Remove(id)).await;
+        self.commit(Edit::Remove(permit)).await;
         self.with(|live, registry| {
             // A resumption may have been committed first.
             if !registry.is_removed(id) {
@@ -328,16 +336,6 @@ impl Leader {
         Role::Modeler(name.clone()).check().map_err(|error| error.to_string())?;
         self.commit(Edit::AllowHigh(name, is_allowed)).await;
         self.requeue.notify_one();
-        Ok(Reply::Done)
-    }
-
-    async fn revoke(&self, role: &Role, name: String, revoked: bool) -> Verdict {
-        if *role != Role::Admin {
-            return Err(format!("only the admin may revoke or reinstate, and these credentials are for {role}"));
-        }
-        Role::Modeler(name.clone()).check().map_err(|error| error.to_string())?;
-        self.commit(Edit::Revoke(name, revoked)).await;
-        self.with(|live, registry| live.sessions().for_each(|it| it.send(Down::Revoked(registry.revoked.clone()))));
         Ok(Reply::Done)
     }
 }

@@ -119,7 +119,7 @@ impl Leader {
         result
     }
 
-    async fn admit(&self, hello: &Hello) -> io::Result<Verdict> {
+    async fn admit(self: &Arc<Self>, hello: &Hello) -> io::Result<Verdict> {
         if let Some(confirmed) = hello.confirmed {
             self.group.witness(confirmed);
         }
@@ -147,6 +147,7 @@ impl Leader {
             tokio::time::sleep(super::TICK).await;
             return Err(io::ErrorKind::ResourceBusy.into());
         }
+        self.take_back_revocations(name, &hello.revocations);
         self.check_reach(id, &hello.profile).await?;
         let speaks = || self.group.peek(|registry| registry.check_speaks(&hello.profile));
         if speaks().is_ok() && enrolled.is_none_or(|it| it.profile != hello.profile) {
@@ -228,7 +229,7 @@ impl Leader {
     ) {
         live.members.entry(session.id).or_default().connect(session.clone());
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
-        session.send(Down::Revoked(registry.revoked.clone()));
+        live.tell_revoked(registry, session);
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
         session.runs.lock().extend(inventory.keys());
         session.packing_lists.lock().extend(inventory.keys().map(|&run| (run, Listed::Perhaps)));

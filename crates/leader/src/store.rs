@@ -6,6 +6,9 @@ mod application;
 mod away;
 mod earlier;
 mod fetch;
+mod lookout;
+mod parts;
+mod race;
 mod relay;
 mod salvage;
 mod stops;
@@ -23,13 +26,14 @@ use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Cause, MachineId, Outcome, Record, View};
 use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit};
-use ledgerline_registry::{Edit, Ending, Registry, Run};
+use ledgerline_registry::{Debt, Edit, Ending, Registry, Run};
 use ledgerline_stores::{Error, Generation, Manifest, Place};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::DropGuard;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::application::take_over;
 pub use self::salvage::StoredResults;
@@ -39,7 +43,8 @@ use super::{Leader, Live};
 
 const FILES_AT_ONCE: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// The pause after a failure doubles from half a second up to this, or up to `--store-every`.
+/// The pause after a failure doubles from the first of these up to the second, or up to `--store-every`. On notice it stays short.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// What a manifest's files are for. It is stored by field name, as the registry is.
@@ -112,7 +117,9 @@ pub struct StoreWatch {
     /// The run's saved tasks, for each time that it was sent back for a server that the leader did not find away.
     unexplained: Vec<u64>,
     fetches: fetch::Fetches,
-    /// The machines on which the last upload of a save failed.
+    /// The look at the store of a run that lacks tiles.
+    lookout: Option<AbortOnDropHandle<Option<()>>>,
+    /// The machines that have failed in an upload, or were overtaken, and have won no race since. They are asked last.
     shunned: BTreeSet<MachineId>,
     /// Since when the uploads have found an early part out of reach.
     lacks_part_since: Option<Instant>,
@@ -132,7 +139,7 @@ impl StoreWatch {
 
     /// Returns the pause before the next try.
     fn failed(&mut self, error: &Error, every: Duration) -> Duration {
-        let pause = (Duration::from_millis(500) * (1 << self.failures.min(8))).min(every).min(LONGEST_PAUSE);
+        let pause = (SHORTEST_PAUSE * (1 << self.failures.min(8))).min(every).min(LONGEST_PAUSE);
         self.failures = self.failures.saturating_add(1);
         (self.error, self.retry_at) = (Some(error.to_string()), Some(Instant::now() + pause));
         pause
@@ -143,25 +150,13 @@ fn failure(error: String, view: View) -> Box<Ending> {
     Ending::new(Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() }, view, Vec::new()).into()
 }
 
-/// What the run has that its store lacks.
-fn unstored(run: &Run) -> Option<Load> {
-    let store = run.store.as_ref().filter(|store| store.is_open() || store.is_ousted)?;
-    if let Some(finding) = run.record().and_then(Record::finding) {
-        return Some(Load::Finding(finding.into()));
-    }
-    match run.ending() {
-        Some(Ending { outcome: Outcome::Failed { cause: Cause::NotDeterministic, error, .. }, .. }) => {
-            Some(Load::Finding(error.clone()))
-        }
-        _ if store.is_ousted => None,
-        Some(ending) if run.is_complete() => store
-            .stored
-            .is_none_or(|it| it.save.is_some())
-            .then(|| Load::Results(ending.clone().into(), run.early_parts.clone())),
-        _ => {
-            let is_newer = |it: &Record| it.has_sure_save() && it.floor() > store.stored.map_or(0, |it| it.tasks);
-            run.record().is_some_and(is_newer).then_some(Load::Save)
-        }
+impl Load {
+    fn of(run: &Run) -> Option<Self> {
+        Some(match run.debt()? {
+            Debt::Save => Self::Save,
+            Debt::Results(ending) => Self::Results(ending.clone().into(), run.early_parts.clone()),
+            Debt::Finding(finding) => Self::Finding(finding.into()),
+        })
     }
 }
 
@@ -201,17 +196,19 @@ struct Errands<'a> {
     run: RunId,
     place: &'a Place,
     generation: Generation,
-    /// The machines on which one has failed.
+    /// The machines that have been given one, and those on which one has failed.
+    asked: Mutex<BTreeSet<MachineId>>,
     failed: Mutex<BTreeSet<MachineId>>,
 }
 
 impl<'a> Errands<'a> {
     fn new(run: RunId, place: &'a Place, generation: Generation) -> Self {
-        Self { run, place, generation, failed: Mutex::default() }
+        Self { run, place, generation, asked: Mutex::default(), failed: Mutex::default() }
     }
 
     async fn ask(&self, session: &Session, errand: Errand) -> Result<Answer, Error> {
         let name = &session.profile.name;
+        self.asked.lock().insert(session.id);
         let error = match session.ask(Ask::Store(self.run, self.place.clone(), self.generation, errand)).await {
             Some(Ok(Answer::Torn(why))) => return Err(Error::Damaged(why)),
             Some(Ok(Answer::Unreadable(why))) => Error::Unreadable(format!("{name}: {why}")),
@@ -245,7 +242,8 @@ impl Leader {
             if application::unproved_store(run).is_some() && !std::mem::replace(&mut live.keeper(id).claims, true) {
                 self.spawn(self.clone().take_over_later(id));
             }
-            let Some((store, load)) = run.store.as_ref().zip(unstored(run)) else { continue };
+            self.tend_lookout(live, id, run);
+            let Some((store, load)) = run.store.as_ref().zip(Load::of(run)) else { continue };
             let warnings = BTreeSet::from_iter(going.iter().filter_map(|session| live.warning(id, run, session)));
             let keeper = live.keeper(id);
             let is_free = keeper.upload.is_none() && keeper.retry_at.is_none_or(|at| at <= Instant::now());
@@ -291,7 +289,7 @@ impl Leader {
                 if keeper.error.is_none() {
                     leader.log_for(id, format!("can't store {what} in {place} for now: {error}"));
                 }
-                keeper.failed(&error, store.every);
+                keeper.failed(&error, if warnings.is_empty() { store.every } else { SHORTEST_PAUSE });
             } else {
                 (keeper.failures, keeper.error, keeper.heeded) = (0, None, warnings);
                 keeper.fetches = fetch::Fetches::default();

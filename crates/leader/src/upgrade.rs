@@ -18,6 +18,7 @@ impl Leader {
             tokio::time::sleep(LOOK_EVERY).await;
             if let Some(next) = self.group.peek(Registry::next_protocol) {
                 self.commit(Edit::Adopt(next)).await;
+                self.with(|live, registry| live.tell_all_revoked(registry));
                 log(format_args!("the cluster was on {old}, and is on {}", self.group.peek(Registry::protocol)));
             }
         }

@@ -38,7 +38,7 @@ impl<M: Machine> Group<M> {
     ///
     /// It does all its work on the caller's runtime, wherever it is used from.
     pub async fn open(config: Config) -> io::Result<Self> {
-        let (dir, id, vouched) = (config.dir.clone(), config.id, config.trust_disk);
+        let (dir, id, vouched) = (config.dir.clone(), config.id, config.has_admins_word());
         let bookmark = Bookmark::new(&config.bookmarks, id, &dir)?;
         let disk = tokio::task::spawn_blocking(move || Disk::open::<M>(&dir, id, bookmark, vouched)).await??;
         let local = Arc::new(Local::new(config, disk));

@@ -23,6 +23,8 @@ mod voters;
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Dialer;
@@ -84,7 +86,8 @@ pub struct Config {
     /// A folder in memory, which outlives a process but not a reboot, and is never restored with `dir`.
     pub bookmarks: PathBuf,
     /// Whether someone has made sure that `dir` was not restored from an image, and that what is missing is gone for good.
-    pub trust_disk: bool,
+    /// The caller clears it once that incident is over.
+    pub trust_disk: Arc<AtomicBool>,
     /// A dialer with a machine's credentials.
     pub dialer: Dialer,
     /// Other agents, which may know the group better than this disk does. If no voter can vouch for it, all must answer.
@@ -93,6 +96,12 @@ pub struct Config {
     pub hints: Vec<SocketAddr>,
     /// What this machine last heard to be [confirmed](Group::witness).
     pub confirmed: Option<Confirmation>,
+}
+
+impl Config {
+    fn has_admins_word(&self) -> bool {
+        self.trust_disk.load(Ordering::Relaxed)
+    }
 }
 
 /// The agents that a member was given, as far as they have been found.
@@ -176,5 +185,5 @@ type LogId = openraft::alias::LogIdOf<Types>;
 type Vote = openraft::alias::VoteOf<Types>;
 type Membership = openraft::alias::StoredMembershipOf<Types>;
 type SnapshotMeta<N = Member> = openraft::storage::SnapshotMeta<LeaderId, openraft::Membership<RaftId, N>>;
-type SnapshotBytes = std::sync::Arc<Vec<u8>>;
+type SnapshotBytes = Arc<Vec<u8>>;
 type Snapshot = openraft::alias::SnapshotOf<Types, SnapshotBytes>;

@@ -337,7 +337,7 @@ impl<M: Machine> Local<M> {
             match request {
                 Request::Probe(_) => reply(&mut link, Some(())).await?,
                 Request::Summary => {
-                    let summary = Summary { has_admins_word: self.config.trust_disk, ..self.network.summary() };
+                    let summary = Summary { has_admins_word: self.config.has_admins_word(), ..self.network.summary() };
                     reply(&mut link, Some(summary)).await?
                 }
                 Request::Log => reply(&mut link, Some(self.disk.log())).await?,

@@ -77,20 +77,20 @@ impl Recovery<'_> {
         let mut has_seen_power_cut = false;
         loop {
             let answers = self.ask().await;
-            if answers.may_give_up(self.config.trust_disk) {
+            if answers.may_give_up(self.config.has_admins_word()) {
                 say("no disk has the last work that the registry confirmed. It is given up, as --trust-disk says");
                 self.network.evidence.send_modify(|evidence| evidence.given_up = answers.owed);
                 continue;
             }
             let after_power_cut = has_seen_power_cut || answers.show_a_power_cut();
-            let verdict = answers.verdict(self.config.trust_disk, after_power_cut);
+            let verdict = answers.verdict(self.config.has_admins_word(), after_power_cut);
             // The others count as proven once their own grace is over, which may be before this member's.
             has_seen_power_cut |= after_power_cut && verdict != Verdict::Wait;
             if verdict != last_verdict {
                 (last_verdict, since) = (verdict, Instant::now());
             }
             self.explain(match verdict {
-                Verdict::Wait => Some(answers.advice(self.config.trust_disk)),
+                Verdict::Wait => Some(answers.advice(self.config.has_admins_word())),
                 Verdict::KeepId(GRACE) if !answers.silent.is_empty() => Some(format!(
                     "the registry gives the agents at [{}] some {} s to answer, and then goes on without them",
                     answers.silent.join(", "),
@@ -109,7 +109,7 @@ impl Recovery<'_> {
                 return Ok(());
             }
             if verdict == Verdict::Wait && since.elapsed() >= GRACE && !std::mem::replace(&mut explained, true) {
-                say(answers.advice(self.config.trust_disk));
+                say(answers.advice(self.config.has_admins_word()));
             }
             sleep(RETRY).await;
         }
@@ -134,7 +134,7 @@ impl Recovery<'_> {
             self.network.called_by_former_id.notified().await;
             let answers = self.ask().await;
             match answers.vacancy() {
-                Some(Vacancy { id, is_safe }) if is_safe || self.config.trust_disk => {
+                Some(Vacancy { id, is_safe }) if is_safe || self.config.has_admins_word() => {
                     self.network.stands_in.store(!is_safe, Ordering::Relaxed);
                     return (id, answers);
                 }
@@ -297,7 +297,8 @@ impl Answers {
     fn advice(&self, trust_disk: bool) -> String {
         let silent = self.silent.join(", ");
         let give_up = "restart this agent once with --trust-disk. That work is then lost, and its runs' numbers may be \
-                       given out again";
+                       given out again. So are the admin's commands since then: check the revocations, quotas and drains \
+                       in `cluster status`, and give `cluster keep-results` again, which is lifted";
         if self.lack_work() && self.silent.is_empty() {
             return format!(
                 "the registry waits, since it has gone back in time: a machine, a client or the anchor knows of confirmed \

@@ -35,7 +35,7 @@ impl<'a> EarlyParts<'a> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use ledgerline_api::options::{RunOptions, Size};
     use ledgerline_api::package::Package;
     use ledgerline_coordinator::Record;
@@ -50,7 +50,7 @@ mod tests {
         from_value(record).unwrap()
     }
 
-    fn stopped_with(record: Box<Record>) -> Run {
+    pub fn stopped_with(record: Box<Record>) -> Run {
         let options = json!({
             "nodes": 2, "roll_back": false, "copies": 2, "save_every": "Auto", "audit": 0, "dump": false, "trace": false,
             "stall_timeout": { "secs": 1, "nanos": 0 },
@@ -126,7 +126,7 @@ mod tests {
             let parts = Vec::from_iter((0..10_000).map(|bytes| Blob { hash: [id as u8; 32], bytes }));
             let ending = crate::Ending::new(ledgerline_coordinator::Outcome::Complete, Default::default(), parts);
             registry.runs.insert(id, Run { stage: Stage::Ended(ending.into()), ..stopped_with(record_of_save(1)) });
-            registry.edit(Edit::Remove(id));
+            registry.edit(Edit::Remove(crate::Permit(id)));
         }
         assert_eq!((registry.runs.len(), registry.removed_parts.len()), (0, crate::MOST_REMOVED_PARTS));
     }

@@ -183,7 +183,7 @@ mod tests {
             address: ([127, 0, 0, 1], 0).into(),
             dir: dir.path().into(),
             bookmarks: dir.path().into(),
-            trust_disk: false,
+            trust_disk: Default::default(),
             dialer: Dialer::new(&credentials).unwrap(),
             seeds: tokio::sync::watch::channel(Default::default()).1,
         };

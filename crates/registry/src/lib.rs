@@ -9,6 +9,8 @@ mod early;
 mod forgotten;
 pub mod format_2;
 mod log;
+mod removal;
+mod revocations;
 mod run;
 pub mod session;
 pub mod store;
@@ -27,13 +29,15 @@ use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Ailment, Cause, MachineId, Outcome, Place, Record, State, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
-use ledgerline_core::protocol::Protocols;
+use ledgerline_core::protocol::{NewField, Protocols};
 use ledgerline_queue::Allotment;
 use ledgerline_wire::credentials::Role;
 use serde::{Deserialize, Serialize};
 
 pub use crate::coverage::Coverage;
 pub use crate::log::Log;
+pub use crate::removal::{Debt, Obstacle, Permit, Removal};
+pub use crate::revocations::Revocations;
 pub use crate::run::{Contents, Ending, Removed, Run, Spec, Stage, receipt};
 use crate::session::Keep;
 pub use crate::upgrade::Adopted;
@@ -97,6 +101,12 @@ pub struct Registry {
     /// For how long each complete run has been kept since that age was set.
     #[serde(default)]
     ages: BTreeMap<RunId, Duration>,
+    /// See [`Registry::doubts_age`]. Voters of an earlier protocol lack it, so it changes what no edit does.
+    #[serde(default, with = "NewField::<12>")]
+    doubts_age: bool,
+    /// How often each modeler has been revoked.
+    #[serde(default, with = "NewField::<12>")]
+    times_revoked: Revocations,
 }
 
 /// The modelers whose credentials are no longer accepted.
@@ -199,7 +209,7 @@ pub enum Edit {
     /// Puts a failed or cancelled run back in the queue, with this many nodes and a line for its log.
     Resume(RunId, NodeId, Line),
     /// Forgets a run that has ended, and has the machines delete what they keep of it.
-    Remove(RunId),
+    Remove(Permit),
     /// Whether this modeler is shut out.
     Revoke(String, bool),
     /// Stores the latest record of the coordinator that repairs a stopped run's save.
@@ -304,7 +314,7 @@ impl Registry {
             }
             Edit::MissedStarts(starts) => {
                 self.starts = self.starts.max(starts);
-                ledgerline_raft::Machine::note_lost_work(self);
+                self.doubt_records();
             }
             Edit::Forget(id, boot) => {
                 self.machines.get(&id).filter(|machine| machine.profile.boot == boot)?;
@@ -394,7 +404,7 @@ impl Registry {
                 written.sort();
                 written.dedup();
             }
-            Edit::Remove(id) => {
+            Edit::Remove(Permit(id)) => {
                 let run = self.runs.get(&id)?;
                 let room = MOST_REMOVED_PARTS.saturating_sub(self.removed_parts.len());
                 self.removed_parts.extend(run.ending()?.parts.iter().chain(&run.early_parts).take(room));
@@ -437,10 +447,15 @@ impl Registry {
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::AllowHigh(name, true) => _ = self.high_priority.insert(name),
             Edit::AllowHigh(name, false) => _ = self.high_priority.remove(&name),
-            Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),
-            Edit::Revoke(name, false) => _ = self.revoked.0.remove(&name),
+            Edit::Revoke(name, is_revoked) => self.set_revoked(name, is_revoked),
         }
         Some(())
+    }
+
+    fn doubt_records(&mut self) {
+        for run in self.runs.values_mut() {
+            run.may_have_lost_record = !run.is_complete() && run.record().is_none();
+        }
     }
 
     fn append(&mut self, id: RunId, more: Log) -> Option<()> {
@@ -473,9 +488,8 @@ impl ledgerline_raft::Machine for Registry {
     }
 
     fn note_lost_work(&mut self) {
-        for run in self.runs.values_mut() {
-            run.may_have_lost_record = !run.is_complete() && run.record().is_none();
-        }
+        self.doubt_records();
+        self.doubts_age = self.limits.results_age.is_some();
     }
 
     /// Every edit that a user's command waits for.

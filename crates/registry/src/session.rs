@@ -13,6 +13,7 @@ use ledgerline_api::limits::Footprint;
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
 use ledgerline_core::control::Pace;
+use ledgerline_core::protocol::{NewField, NewVariant};
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_host::once::Piece;
 use ledgerline_stores::{Generation, Place};
@@ -24,7 +25,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 
 use crate::store::{Errand, Part};
-use crate::{Contents, Coverage, Profile, Removed, Revoked, Spec};
+use crate::{Contents, Coverage, Profile, Removed, Revocations, Revoked, Spec};
 
 /// The longest that either end says nothing.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -48,6 +49,9 @@ pub struct Hello {
     pub cluster: Option<u64>,
     /// The last [`Down::Confirmed`] that it has heard.
     pub confirmed: Option<Confirmation>,
+    /// The last [`Down::Revocations`].
+    #[serde(default, with = "NewField::<12>")]
+    pub revocations: Revocations,
 }
 
 /// The leader's answer to a [`Hello`].
@@ -155,6 +159,8 @@ pub enum Down {
     Released,
     /// How much the registry has confirmed. It goes with the next batch or heartbeat, and is never sent by itself.
     Confirmed(Confirmation),
+    /// Comes after [`Down::Revoked`], for the machine to keep on its disk.
+    Revocations(#[serde(with = "NewVariant::<12>")] Revocations),
 }
 
 /// What stays of a run that is not under way.

@@ -56,6 +56,14 @@ impl Outside {
     /// Stores what `path` holds, and fails unless the store then has `file`. It stops once a later generation has begun.
     pub async fn put_file(&self, path: &Path, file: File) -> Result<()> {
         let source = Arc::<Path>::from(path);
+        let check = |source: Arc<Path>| {
+            blocking(move || match Blob::of_file(&source)? == file.blob {
+                true => Ok(()),
+                false => Err(Error::Failed(format!("{} is damaged", source.display()))),
+            })
+        };
+        // Another machine may be storing the same file, whose pieces a damaged copy would replace.
+        check(source.clone()).await?;
         let put = |(name, range): (Name, Range<u64>)| {
             let source = source.clone();
             let read = move || {
@@ -71,10 +79,7 @@ impl Outside {
         };
         let puts = Vec::from_iter(file.pieces().map(put));
         stream::iter(puts).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
-        if blocking(move || Ok(Blob::of_file(&source)?)).await? != file.blob {
-            return Err(Error::Failed(format!("{} is damaged", path.display())));
-        }
-        Ok(())
+        check(source).await
     }
 
     /// Writes a file of the `manifest` of this generation to `path`, checked and synced.

@@ -71,12 +71,13 @@ fn what_a_machine_has_of_a_run_that_the_registry_has_lost_stays_until_the_admin_
 }
 
 /// Kills all three agents, moves or copies each one's registry as the shell `line` says, and starts them again.
-fn with_registries(cluster: &mut StandIn, line: &str) {
+pub fn with_registries(cluster: &mut StandIn, line: &str) {
     cluster.kill(&[0, 1, 2]);
     for machine in &cluster.machines {
         assert!(Command::new("sh").args(["-ec", line]).current_dir(&machine.dir).status().unwrap().success());
     }
-    (0..3).for_each(|machine| restart_trusted(cluster, machine));
+    let restart = if line == BACK_UP { StandIn::restart } else { restart_trusted };
+    (0..3).for_each(|machine| restart(cluster, machine));
     cluster.until_whole(3);
 }
 
@@ -87,8 +88,8 @@ fn restart_trusted(cluster: &mut StandIn, machine: usize) {
     cluster.machines[machine].command.pop();
 }
 
-const BACK_UP: &str = "cp -a registry $PWD.backup";
-const PUT_BACK: &str = "rm -r registry; mv $PWD.backup registry";
+pub const BACK_UP: &str = "cp -a registry $PWD.backup";
+pub const PUT_BACK: &str = "rm -r registry; mv $PWD.backup registry";
 
 /// A machine that was given only copies of parts may have neither saves nor logs of their run.
 #[test]
@@ -374,6 +375,7 @@ fn a_run_of_an_old_registry_takes_its_results_from_its_store() {
     crate::resume::finish(&scene, &cluster, &list);
     let has_saves = || cluster.machines.iter().any(|machine| machine.dir.join("runs/1").exists());
     wait_for("the saves to go", || (!has_saves()).then_some(()));
-    with_registries(&mut cluster, PUT_BACK);
+    // With its packing lists, it would be complete at once.
+    with_registries(&mut cluster, &format!("{PUT_BACK}; rm -rf logs"));
     cluster.ask("ana", "resume 1 --out out").right(&list).says(0, &["fetching the work"]);
 }

@@ -127,7 +127,7 @@ fn a_client_is_told_once_if_its_runs_number_has_been_given_out_again() {
 fn a_run_that_completed_after_the_backup_is_complete() {
     for is_cancelled in [true, false] {
         let scene = Scene::new();
-        let mut cluster = StandIn::founded(&scene, 2, "--voters 1 --cores 1 --trust-disk");
+        let mut cluster = StandIn::founded(&scene, 2, "--voters 1 --cores 1");
         let (list, _) = crate::resume::start(&scene, &cluster, "--nodes 2");
         if is_cancelled {
             cluster.ask("ana", "cancel 1").says(0, &[]);
@@ -139,6 +139,7 @@ fn a_run_that_completed_after_the_backup_is_complete() {
         wait_for("its saves to go", || cluster.machines.iter().all(is_packed).then_some(()));
         cluster.kill(&[0, 1]);
         put_back(&scene, "image-0/registry", "cluster/m0/registry");
+        cluster.machines[0].command.push("--trust-disk".into());
         [1, 0].into_iter().for_each(|machine| cluster.restart(machine));
         crate::resume::until(&cluster, 1, |now| now.state == "complete");
         cluster.ask("ana", "fetch 1 --out again").says(0, &[]);

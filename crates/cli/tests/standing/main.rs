@@ -29,6 +29,7 @@ mod proof;
 mod recount;
 mod refit;
 mod repair;
+mod restores;
 mod resume;
 mod rolling;
 mod room;
@@ -45,6 +46,7 @@ mod stand_in;
 mod store;
 mod store_faults;
 mod store_stops;
+mod store_uploads;
 #[path = "../support/mod.rs"]
 mod support;
 mod surplus;

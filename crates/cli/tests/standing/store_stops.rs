@@ -4,13 +4,14 @@ use std::fs;
 use std::os::unix::fs::OpenOptionsExt;
 use std::process::Command;
 
+use crate::deletion::{BACK_UP, PUT_BACK, with_registries};
 use crate::notices::{give_notice, until};
 use crate::stand_in::StandIn;
 use crate::store::{Lasting, cluster, number};
 use crate::support::{List, Scene, is_alive, signal, wait_for};
 
 /// Has the store be away while `during` is called.
-fn without_store(lasting: &Lasting, during: impl FnOnce()) {
+pub fn without_store(lasting: &Lasting, during: impl FnOnce()) {
     let [store, away] = ["store", "away"].map(|it| lasting.scene.path(it));
     fs::rename(&store, &away).unwrap();
     during();
@@ -49,6 +50,59 @@ fn results_that_can_not_be_stored_fail_the_wait_and_are_removed_only_by_force() 
     });
 }
 
+#[test]
+fn an_age_removes_no_results_until_their_store_has_them() {
+    let lasting = Lasting::new();
+    let cluster = cluster(&lasting.scene, 2, "");
+    lasting.start(&cluster, "--nodes 2");
+    without_store(&lasting, || {
+        fs::remove_dir(lasting.scene.path("held.d/brake")).unwrap();
+        cluster.ask("ana", "wait 1").says(1, &["is not in its store"]);
+        cluster.ask("ana", "submit --wait ./program sum").says(0, &[]);
+        cluster.ask("admin", "cluster keep-results 1s").says(0, &[]);
+        wait_for("the later run to expire", || (cluster.ask("ana", "ps 2").code == Some(2)).then_some(()));
+        assert_eq!(cluster.json("ana", "ps 1 --json")["state"], "complete");
+    });
+    wait_for("its removal", || (cluster.runs() == 0).then_some(()));
+    assert_eq!(resumed_elsewhere(&lasting), lasting.list.tasks());
+}
+
+/// Leaves run 1 cancelled, with a whole save on the disks whose commit the registry never had. Returns its saved tasks.
+fn adopt_a_later_save(lasting: &Lasting, cluster: &mut StandIn) -> u64 {
+    lasting.start(cluster, "--nodes 3");
+    let mut saved = 0;
+    without_store(lasting, || {
+        cluster.ask("ana", "cancel 1").says(1, &["is not in its store"]);
+        saved = number(&until(cluster, |_| true), "tasks_saved");
+        with_registries(cluster, BACK_UP);
+        cluster.ask("ana", "resume 1").says(0, &[]);
+        until(cluster, |run| number(run, "tasks_saved") > saved);
+        cluster.ask("ana", "cancel 1").says(1, &["is not in its store"]);
+        let copied = |cluster: &mut StandIn| cluster.logged().matches("the saves of run 1 are copied").count();
+        let before = copied(cluster);
+        with_registries(cluster, PUT_BACK);
+        wait_for("the repair", || (copied(cluster) > before).then_some(()));
+        cluster.ask("ana", "rm 1").says(2, &["is not in its store"]);
+    });
+    saved
+}
+
+#[test]
+fn a_save_that_a_repair_has_found_on_the_disks_is_owed_to_the_store_too() {
+    for is_notice in [false, true] {
+        let lasting = Lasting::new();
+        let mut cluster = cluster(&lasting.scene, 3, "");
+        let saved = adopt_a_later_save(&lasting, &mut cluster);
+        if is_notice {
+            give_notice(&cluster, &[0, 1, 2]);
+        } else {
+            cluster.ask("ana", "cancel 1").says(0, &[]);
+            cluster.ask("ana", "rm 1").says(0, &[]);
+        }
+        assert!(resumed_elsewhere(&lasting) >= saved);
+    }
+}
+
 /// A voter without cores and two machines without votes.
 fn head_and_pool(lasting: &Lasting) -> StandIn<'_> {
     let mut cluster = StandIn::founding(&lasting.scene, 3, "--silence 9999 --notice 9999");
@@ -60,7 +114,7 @@ fn head_and_pool(lasting: &Lasting) -> StandIn<'_> {
 }
 
 /// How many tasks a new cluster gets from the store.
-fn resumed_elsewhere(lasting: &Lasting) -> u64 {
+pub fn resumed_elsewhere(lasting: &Lasting) -> u64 {
     let scene = lasting.scene_for_cluster();
     let next = cluster(&scene, 2, "");
     next.json("ana", &lasting.submit("--resume"));

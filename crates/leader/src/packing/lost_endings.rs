@@ -19,15 +19,14 @@ use crate::sessions::Session;
 use crate::{Leader, Live};
 
 impl Leader {
-    /// Looks for the lists of the runs that seem unfinished, and have parts on this machine. One with a store takes its
-    /// results from there.
+    /// Looks for the lists of the runs that seem unfinished, and have parts on this machine.
     pub(crate) fn take_back_results(
         self: &Arc<Self>,
         registry: &Registry,
         session: &Arc<Session>,
         inventory: &HashMap<RunId, Presence>,
     ) {
-        let seems_unfinished = |id| registry.runs.get(id).is_some_and(|run| !run.is_complete() && run.store.is_none());
+        let seems_unfinished = |id| registry.runs.get(id).is_some_and(|run| !run.is_complete());
         for (&id, _) in inventory.iter().filter(|(id, it)| !it.claims.is_empty() && seems_unfinished(id)) {
             let (leader, session) = (self.clone(), session.clone());
             self.spawn(async move { leader.complete_from_list(id, &session).await });

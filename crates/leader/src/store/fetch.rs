@@ -89,13 +89,13 @@ struct Fetch<'a> {
 }
 
 impl Live {
-    /// Whether a run has stalled for the very work that its store has. That happens if a machine is lost before the fetched
-    /// parts have their second copies. A second time, with the same agents up, it stalls for some other reason.
+    /// Whether a run has stalled for work that its store has. That happens if a machine is lost before the fetched parts have
+    /// their second copies, or after a restore. A second time, with the same agents up, it stalls for some other reason.
     pub(crate) fn can_fetch_again(&self, registry: &Registry, id: RunId, view: &View) -> bool {
         let is_stored = || {
             let run = registry.runs.get(&id)?;
             let (stored, record) = (run.stored()?, run.record()?);
-            Some(stored.save? == record.save()? || stored.tasks == record.floor())
+            Some(stored.save.is_none_or(|save| Some(save) == record.save()) || stored.tasks >= record.floor())
         };
         (view.state == State::Stalled && !view.missing_tiles.is_empty())
             && is_stored() == Some(true)
@@ -212,7 +212,7 @@ impl Leader {
         Ok(None)
     }
 
-    /// Fetches the whole manifest with the most tasks. A run that has its `own` record takes only that record's work.
+    /// Fetches the whole manifest with the most tasks. A run that has its `own` record takes no less than that record's work.
     async fn fetch_best(
         self: &Arc<Self>,
         id: RunId,
@@ -323,7 +323,7 @@ impl Leader {
         })
     }
 
-    async fn manifests(&self, id: RunId, store: &RunStore) -> Result<Vec<Manifest>> {
+    pub(super) async fn manifests(&self, id: RunId, store: &RunStore) -> Result<Vec<Manifest>> {
         self.open_store(id, &store.place).await?.manifests(&store.claim).await
     }
 }
@@ -353,6 +353,9 @@ impl Fetch<'_> {
             Work::Save { record: stored, parts: of_nodes } if own.is_some_and(|own| own.floor() == tasks) => {
                 (record, parts) = (own.cloned().map(|own| own.with_save_of(*stored)), of_nodes);
             }
+            Work::Save { record: stored, parts: of_nodes } if own.is_some_and(|own| own.floor() < tasks) => {
+                (record, parts) = (Some(stored.resumed()), of_nodes);
+            }
             Work::Save { .. } => return Err(Error::Damaged("the run has a later save".into())),
             Work::Results { software, .. }
                 if !software.is_empty()
@@ -364,7 +367,9 @@ impl Fetch<'_> {
             Work::Results { ending: mut stored, dump, trace, software }
                 if (dump, trace) == (options.dump, options.trace) =>
             {
-                warning = earlier::judge(&self.manifest.claim, &software, &mut stored.view);
+                let package = &self.spec.package;
+                let own = package.pythons.as_ref().map_or(&package.provenance.release, |it| &it.release);
+                warning = earlier::judge(&self.manifest.claim, &software, own, &mut stored.view);
                 blobs.extend(&stored.parts);
                 (stored.view.tasks_resumed, stored.view.counters.tasks_executed) = (tasks, 0);
                 ending = Some(stored);

@@ -1,11 +1,11 @@
-//! Reaching a run's store through another machine, if this leader lacks its mount.
+//! Reaching a run's store through another machine, if this leader lacks its mount, or that hangs.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use ledgerline_api::RunId;
 use ledgerline_registry::session::Answer;
 use ledgerline_registry::store::Errand;
@@ -19,20 +19,29 @@ use crate::sessions::Session;
 /// How many machines are asked whether they have the store, and for how long.
 const ASKED: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(10);
+/// For how long the leader tries its own mount alone.
+const HEAD_START: Duration = Duration::from_secs(2);
 
 impl Leader {
     /// Opens a store that a run has been granted, and which so has a claim in it. Without the mount, a folder of that name is
     /// absent or empty.
     pub(super) async fn open_store(&self, id: RunId, place: &Place) -> Result<Outside> {
-        let own = Outside::open(place).await;
-        if place.folder().is_none() || has_objects(own.clone()).await.is_some() {
-            return own;
+        if place.folder().is_none() {
+            return Outside::open(place).await;
+        }
+        let own = Outside::open(place).shared();
+        let own_view = own.clone().then(has_objects).shared();
+        if let Ok(Some(view)) = timeout(HEAD_START, own_view.clone()).await {
+            return Ok(view);
         }
         let mut others = Vec::from_iter(self.live.lock().sessions().filter(|it| it.id != self.id).cloned());
         others.sort_by_key(|it| Reverse(it.may_have(id)));
-        let views = others.into_iter().take(ASKED).map(|machine| has_objects(Ok(through(machine, id, place))));
-        let mut views = FuturesUnordered::from_iter(views).filter_map(std::future::ready);
-        timeout(PATIENCE, views.next()).await.ok().flatten().map_or(own, Ok)
+        let views = others.into_iter().take(ASKED).map(|machine| has_objects(Ok(through(machine, id, place))).boxed());
+        let views = FuturesUnordered::from_iter(views.chain([own_view.boxed()]));
+        match timeout(PATIENCE, views.filter_map(std::future::ready).next()).await {
+            Ok(Some(view)) => Ok(view),
+            _ => own.await,
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use ledgerline_blobs::Blob;
+use ledgerline_core::protocol::Build;
 use ledgerline_results::Report;
 use ledgerline_stores::{Error, Outside, Place, Result};
 
@@ -17,7 +18,7 @@ pub struct StoredResults {
     pub parts: Vec<PathBuf>,
     /// What its nodes exported while it went on.
     pub early_parts: Vec<PathBuf>,
-    /// What to tell the user, if an earlier release has computed them.
+    /// What to tell the user, if another release has computed them.
     pub warning: Option<String>,
 }
 
@@ -34,7 +35,7 @@ impl StoredResults {
         });
         let (manifest, early_parts, mut ending, software) =
             results.ok_or(Error::Damaged("it holds no results".into()))?;
-        let warning = earlier::judge(&manifest.claim, &software, &mut ending.view);
+        let warning = earlier::judge(&manifest.claim, &software, Build::this().release, &mut ending.view);
         let stored = BTreeMap::from_iter(manifest.files.iter().map(|&file| (file.blob, file)));
         let path = |blob: &Blob| folder.join(blob.to_string());
         let get = async |blob: &Blob| {

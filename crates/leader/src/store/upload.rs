@@ -2,26 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures_util::future::join_all;
 use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::Record;
-use ledgerline_core::{NodeId, SaveId};
-use ledgerline_registry::session::Answer;
+use ledgerline_registry::session::Ask;
 use ledgerline_registry::store::{Errand, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Ending, Run};
 use ledgerline_stores::{Error, File, Replaces, Result, Upload};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use super::parts::Shipping;
 use super::{Contents, Errands, LOOK_EVERY, Load, Work, in_turns};
-use crate::files::rank;
-use crate::sessions::Session;
-use crate::{Leader, Live};
-
-/// The longest that a commit waits for the save before it to be set aside. A copy that is then overtaken fails its checks.
-const LONGEST_PIN: Duration = Duration::from_secs(60);
+use crate::Leader;
 
 /// After this many generations an early part is written again, so that rot in the store can't spoil every later save.
 const REUSED_FOR: u64 = 12;
@@ -35,14 +30,10 @@ struct Known {
     free: HashMap<Blob, File>,
 }
 
-/// A save whose parts are in their machines' docks.
-struct SetAside {
-    record: Box<Record>,
-    /// The exports of its tasks.
-    early_parts: BTreeSet<Blob>,
-    withheld_parts: BTreeMap<u64, Blob>,
-    /// By node.
-    machines: Vec<Arc<Session>>,
+impl Known {
+    fn file(&self, blob: Blob) -> Option<File> {
+        self.free.get(&blob).or(self.of_spare.get(&blob)).copied()
+    }
 }
 
 impl Leader {
@@ -56,35 +47,45 @@ impl Leader {
                 return Ok(StoreEdit::RuledOut);
             }
         };
-        let upload = outside.begin(&store.claim).await?;
-        let stored = self.fill(&upload, id, store, results).await;
-        if stored.is_err() {
+        // Each try has a generation of its own, since the machines that one has left behind may still be at work.
+        loop {
+            let upload = outside.begin(&store.claim).await?;
+            let shipping = Shipping::new(self, Errands::new(id, &store.place, upload.generation));
+            let filled =
+                shipping.outdated.run_until_cancelled(self.fill(&upload, &shipping, store, results.clone())).await;
+            self.tidy_up(&shipping.errands);
+            if let Some(Ok(stored)) = filled {
+                return Ok(StoreEdit::Stored(stored));
+            }
             // The next upload deletes what this leaves.
             let _ = upload.abandon().await;
+            filled.transpose()?;
         }
-        stored.map(StoreEdit::Stored)
     }
 
     /// Stores these `results` with their early parts, or else the run's latest save.
     async fn fill(
         self: &Arc<Self>,
         upload: &Upload,
-        id: RunId,
+        shipping: &Shipping<'_>,
         store: &RunStore,
         results: Option<(Box<Ending>, BTreeSet<Blob>)>,
     ) -> Result<Stored> {
-        let known = known_files(upload, store).await?;
+        let (id, known) = (shipping.errands.run, known_files(upload, store).await?);
         // Keys that may write and not delete still get their saves stored.
         let _ = upload.make_room().await;
 
-        let errands = &Errands::new(id, &store.place, upload.generation);
         let (save, tasks, mut files, contents);
         if let Some((mut ending, early_parts)) = results {
+            let blobs = BTreeSet::from_iter(early_parts.iter().chain(&ending.parts).copied());
+            (save, tasks) = (None, ending.view.tasks_done);
+            if let Some(generation) = holder_of_results(upload, store, &blobs).await? {
+                return Ok(Stored { generation, save, tasks, at: SystemTime::now() });
+            }
             let (spec, submitted) = self.look(id, |run| Some((run.spec.clone(), run.submitted)))?;
             ending.view.earlier_seconds += ending.at.duration_since(submitted).unwrap_or_default().as_secs_f64();
-            (save, tasks) = (None, ending.view.tasks_done);
-            files =
-                self.put_files(errands, early_parts.iter().chain(&ending.parts).copied().collect(), &known, 0).await?;
+            files = self.put_lacking(shipping, &blobs, &known).await?;
+            self.renew(shipping, &mut files, &known, 0).await;
             let work = Work::Results {
                 ending,
                 dump: spec.options.dump,
@@ -93,21 +94,21 @@ impl Leader {
             };
             contents = Contents { early_parts, lost_parts: BTreeSet::new(), withheld_parts: BTreeMap::new(), work };
         } else {
-            let SetAside { record, early_parts, withheld_parts, machines } = self.set_aside(errands).await?;
+            let pin = self.live.lock().keeper(id).pin.clone();
+            let pinned = pin.lock_owned().await;
+            let (record, early_parts, withheld_parts) = self.look(id, |run| {
+                let record = Box::<Record>::new(run.record()?.clone());
+                Some((record, &run.early_parts - &run.unsaved_parts, run.withheld_parts.clone()))
+            })?;
             let lost_parts = self.lost_among(id, &early_parts, &known)?;
             let early_parts = &early_parts - &lost_parts;
-            let put_part = async |(node, machine): (NodeId, Arc<Session>)| match errands
-                .ask(&machine, Errand::PutPart(node))
-                .await?
-            {
-                Answer::Uploaded(part) => Ok(part),
-                _ => Err(Error::Failed(format!("{} has named no files", machine.profile.name))),
-            };
-            let parts = join_all((0..).zip(machines).map(put_part));
-            let (parts, early) = tokio::join!(parts, self.put_files(errands, early_parts.clone(), &known, REUSED_FOR));
-            self.live.lock().keeper(id).shunned.clone_from(&errands.failed.lock());
-            let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
-            (save, tasks, files) = (record.save(), record.floor(), early?);
+            // All errands are awaited, even after a failure, so that none takes the room again that is then given back.
+            let (parts, early) =
+                tokio::join!(shipping.put_save(&record, pinned), self.put_lacking(shipping, &early_parts, &known));
+            let parts = parts?;
+            files = early?;
+            self.renew(shipping, &mut files, &known, REUSED_FOR).await;
+            (save, tasks) = (record.save(), record.floor());
             files.extend(parts.iter().flat_map(|part| part.values()));
             contents = Contents { early_parts, lost_parts, withheld_parts, work: Work::Save { record, parts } };
         }
@@ -121,7 +122,7 @@ impl Leader {
         if let (None, Some(why)) = (before, undeleted) {
             self.log_for(id, format!("warning: {} {}", store.place, ledgerline_api::store::grows(&why)));
         }
-        Ok(Stored { generation: errands.generation, save, tasks, at: SystemTime::now() })
+        Ok(Stored { generation: upload.generation, save, tasks, at: SystemTime::now() })
     }
 
     /// The parts that a save is stored without, so that a lost export costs no later work. Machines that are away are
@@ -129,7 +130,7 @@ impl Leader {
     fn lost_among(&self, id: RunId, parts: &BTreeSet<Blob>, known: &Known) -> Result<BTreeSet<Blob>> {
         let patience = self.look(id, |run| Some(run.spec.options.stall_timeout))?;
         let mut live = self.live.lock();
-        let unstored = parts.iter().filter(|it| !known.free.contains_key(it) && !known.of_spare.contains_key(it));
+        let unstored = parts.iter().filter(|&&part| known.file(part).is_none());
         let lost = BTreeSet::from_iter(unstored.copied().filter(|&part| live.out_of_reach(part).is_some()));
         let are_gone = lost.iter().all(|&part| live.is_gone(part));
         let since = &mut live.keeper(id).lacks_part_since;
@@ -142,110 +143,63 @@ impl Leader {
         seen.ok_or_else(|| Error::Failed("the run has moved on".into()))
     }
 
-    /// Has the run's latest save copied to the docks. Meanwhile no later one commits, which would free its room, unless a
-    /// machine on notice needs that one.
-    async fn set_aside(&self, errands: &Errands<'_>) -> Result<SetAside> {
-        let latest = |run: &Run| {
-            let record = run.record().filter(|record| record.has_sure_save())?;
-            Some((
-                record.save()?,
-                Box::new(record.clone()),
-                &run.early_parts - &run.unsaved_parts,
-                run.withheld_parts.clone(),
-            ))
-        };
-        let pin = self.live.lock().keeper(errands.run).pin.clone();
-        loop {
-            let pinned = pin.lock().await;
-            let (save, record, early_parts, withheld_parts) = self.look(errands.run, latest)?;
-            let nodes = 0..record.saved_layout().nodes();
-            let unpin = async {
-                let _ = timeout(LONGEST_PIN, self.until_on_notice(errands.run)).await;
-                drop(pinned);
-                std::future::pending().await
-            };
-            let copied = tokio::select! {
-                copied = join_all(nodes.map(|node| self.copy_part(errands, &record, save, node))) => copied,
-                never = unpin => never,
-            };
-            let error = match copied.into_iter().collect() {
-                Ok(machines) => return Ok(SetAside { record, early_parts, withheld_parts, machines }),
-                Err(error) => error,
-            };
-            self.clear_docks(errands).await;
-            if self.look(errands.run, latest)?.0 == save {
-                return Err(error);
-            }
+    /// Notes who has failed, and empties the docks without waiting for that.
+    fn tidy_up(&self, errands: &Errands<'_>) {
+        let mut live = self.live.lock();
+        live.keeper(errands.run).shunned.extend(errands.failed.lock().iter());
+        for machine in errands.asked.lock().iter().filter_map(|&machine| live.session(machine).cloned()) {
+            let clear = Ask::Store(errands.run, errands.place.clone(), errands.generation, Errand::Clear);
+            self.spawn(async move { drop(machine.ask(clear).await) });
         }
-    }
-
-    /// Returns once the run has a node on a machine that is on notice.
-    async fn until_on_notice(&self, id: RunId) {
-        let is_on_notice =
-            |live: &Live| live.under_way(id).is_some_and(|run| live.on_notice().any(|it| run.uses(it.id)));
-        while !is_on_notice(&self.live.lock()) {
-            sleep(LOOK_EVERY).await;
-        }
-    }
-
-    /// Returns the machine that has the copy: the owner's, or failing that a backup's.
-    async fn copy_part(
-        &self,
-        errands: &Errands<'_>,
-        record: &Record,
-        save: SaveId,
-        owner: NodeId,
-    ) -> Result<Arc<Session>> {
-        let mut error = Error::Failed(format!("no machine that is up has node {owner}'s save"));
-        let mut disks = [&[owner], record.holders(owner)].concat();
-        let shunned = self.live.lock().keeper(errands.run).shunned.clone();
-        disks.sort_by_key(|&disk| record.machine(disk).is_some_and(|machine| shunned.contains(&machine)));
-        for disk in disks {
-            let Some(machine) = record.machine(disk).and_then(|it| self.live.lock().session(it).cloned()) else {
-                continue;
-            };
-            match errands.ask(&machine, Errand::SetAside { save, owner, disk }).await {
-                Ok(_) => return Ok(machine),
-                Err(why) => error = why,
-            }
-        }
-        Err(error)
     }
 
     pub(super) async fn clear_docks(&self, errands: &Errands<'_>) {
-        let machines = Vec::from_iter(self.live.lock().sessions().filter(|it| it.may_have(errands.run)).cloned());
+        let machines =
+            Vec::from_iter(self.live.lock().sessions().filter(|it| errands.asked.lock().contains(&it.id)).cloned());
         join_all(machines.iter().map(|machine| errands.ask(machine, Errand::Clear))).await;
     }
 
-    /// Stores these parts of the results. One that is [free](Known::free) is `reused_for` so many generations, and any that
-    /// is `known` for as long as no machine can give it.
-    async fn put_files(
-        &self,
-        errands: &Errands<'_>,
-        blobs: BTreeSet<Blob>,
-        known: &Known,
-        reused_for: u64,
-    ) -> Result<Vec<File>> {
-        let put = async |blob: Blob| {
-            let free = known.free.get(&blob).copied();
-            if let Some(file) = free.filter(|file| errands.generation < file.generation + reused_for) {
-                return Ok(file);
-            }
-            let mut holders =
-                self.with(|live, _| Vec::from_iter(live.files.holders(blob).flat_map(|it| live.session(it).cloned())));
-            holders.sort_by_key(|holder| rank(blob, holder.id));
-            let mut error = Error::Failed("no machine that is up has one of the run's exports".into());
-            for holder in holders {
-                match errands.ask(&holder, Errand::PutFile(blob)).await {
-                    Ok(_) => return Ok(File { generation: errands.generation, blob }),
-                    Err(why) => error = why,
-                }
-            }
-            free.or(known.of_spare.get(&blob).copied()).ok_or(error)
-        };
+    /// Awaits errands for these files, a few for each of their holders at a time.
+    async fn for_files<T, F: Future<Output = T>>(&self, blobs: &BTreeSet<Blob>, errand: impl Fn(Blob) -> F) -> Vec<T> {
         let holders = self.with(|live, _| BTreeSet::from_iter(blobs.iter().flat_map(|&blob| live.files.holders(blob))));
-        in_turns(holders.len(), blobs.into_iter().map(put).collect()).await.into_iter().collect()
+        in_turns(holders.len(), blobs.iter().copied().map(errand).collect()).await
     }
+
+    /// Gives a file in the store for each of these parts of the results, and writes only those that it lacks.
+    async fn put_lacking(&self, shipping: &Shipping<'_>, blobs: &BTreeSet<Blob>, known: &Known) -> Result<Vec<File>> {
+        let put = async |blob| match known.file(blob) {
+            Some(file) => Ok(file),
+            None => shipping.put_file(blob).await,
+        };
+        self.for_files(blobs, put).await.into_iter().collect()
+    }
+
+    /// Writes those of the `files` again that the spare save has too, or that have been `reused_for` so many generations. That
+    /// only guards against rot, so it ends at a notice, and a file that no machine can give stays as it is.
+    async fn renew(&self, shipping: &Shipping<'_>, files: &mut [File], known: &Known, reused_for: u64) {
+        let generation = shipping.errands.generation;
+        let is_due = |file: &&File| {
+            file.generation < generation
+                && (!known.free.contains_key(&file.blob) || generation >= file.generation + reused_for)
+        };
+        let (due, renewed) =
+            (files.iter().filter(is_due).map(|file| file.blob).collect(), parking_lot::Mutex::new(HashMap::new()));
+        let put = async |blob| _ = shipping.put_file(blob).await.map(|file| renewed.lock().insert(blob, file));
+        tokio::select! {
+            biased;
+            () = async { while !shipping.is_hurried() { sleep(LOOK_EVERY).await } } => {}
+            _ = self.for_files(&due, put) => {}
+        }
+        let renewed = renewed.into_inner();
+        files.iter_mut().for_each(|file| *file = renewed.get(&file.blob).copied().unwrap_or(*file));
+    }
+}
+
+/// The generation in which this very run has stored these results, if the registry has lost that.
+async fn holder_of_results(upload: &Upload, store: &RunStore, blobs: &BTreeSet<Blob>) -> Result<Option<u64>> {
+    let mut own = upload.manifests().await?.into_iter().filter(|it| it.claim.submission == store.claim.submission);
+    let has_all = |files: &[File]| *blobs == files.iter().filter(|&&it| upload.finds(it)).map(|it| it.blob).collect();
+    Ok(own.find(|it| Contents::are_results(it) && has_all(&it.files)).map(|it| it.generation))
 }
 
 /// A manifest with more tasks than the run's own may have been passed over as damaged.

@@ -174,7 +174,7 @@ impl Cluster {
             address: self.hosts[id].address,
             dir: self.file(id).parent().unwrap().into(),
             bookmarks: self.bookmarks(id),
-            trust_disk,
+            trust_disk: std::sync::Arc::new(trust_disk.into()),
             dialer: Dialer::new(&self.credentials).unwrap(),
             seeds: watch::channel(Seeds { addresses, unresolved: Vec::new() }).1,
             hints: Vec::new(),

@@ -1,0 +1,142 @@
+//! What outlasts a registry that is put back, beside the runs that it knows: the admin's decisions, and work in stores.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::deletion::{BACK_UP, PUT_BACK, with_registries};
+use crate::gone_back::{WAITS, back_up, restore};
+use crate::notices::until;
+use crate::own_folder::{copy, put_back};
+use crate::stand_in::{Machine, StandIn};
+use crate::store::{Lasting, cluster, number};
+use crate::store_stops::{resumed_elsewhere, without_store};
+use crate::support::{Scene, wait_for};
+
+fn anchored(scene: &Scene) -> StandIn<'_> {
+    scene.ledgerline("cluster anchor anchor").says(0, &[]);
+    StandIn::founded(scene, 3, "--voters 1 --anchor anchor")
+}
+
+fn status(cluster: &StandIn) -> Value {
+    cluster.json("admin", "cluster status --json")
+}
+
+/// Gives the only voter the admin's word, and leaves that among its options.
+fn trust(cluster: &mut StandIn) {
+    cluster.kill(&[0]);
+    cluster.machines[0].command.push("--trust-disk".into());
+    cluster.restart(0);
+    cluster.until_whole(1);
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_and_an_absent_machine_undoes_no_reinstatement() {
+    let scene = Scene::new();
+    let mut cluster = anchored(&scene);
+    back_up(&scene, &mut cluster, &[0]);
+    cluster.until_whole(1);
+    ["ana", "ben"].iter().for_each(|name| _ = cluster.ask("admin", &format!("credentials revoke {name}")).says(0, &[]));
+    let has = |it: &Machine, name| fs::read(it.dir.join("revoked")).is_ok_and(|it| it.windows(3).any(|it| it == name));
+    wait_for("both to be kept", || cluster.machines.iter().all(|it| has(it, b"ben")).then_some(()));
+    cluster.kill(&[2]);
+    cluster.ask("admin", "credentials reinstate ana").says(0, &[]);
+    cluster.restart(2);
+    cluster.until_whole(1);
+    assert_eq!(status(&cluster)["revoked"], json!(["ben"]));
+    wait_for("that to be kept", || (!cluster.machines.iter().any(|it| has(it, b"ana"))).then_some(()));
+
+    cluster.kill(&[1, 2]);
+    restore(&scene, &mut cluster, &[0]);
+    [1, 2].into_iter().for_each(|machine| cluster.restart(machine));
+    cluster.until_said(0, WAITS);
+    trust(&mut cluster);
+    cluster.ask("ben", "ps").says(2, &["revoked"]);
+    cluster.ask("ana", "ps").says(0, &[]);
+    cluster.ask("admin", "credentials reinstate ben").says(0, &[]);
+    cluster.ask("ben", "ps").says(0, &[]);
+}
+
+#[test]
+fn results_have_no_age_once_work_is_given_up_until_the_admin_sets_one() {
+    let scene = Scene::new();
+    let mut cluster = anchored(&scene);
+    cluster.ask("ana", "submit --wait ./program sum").says(0, &[]);
+    cluster.ask("admin", "cluster keep-results 1h").says(0, &[]);
+    back_up(&scene, &mut cluster, &[0]);
+    cluster.ask("admin", "cluster keep-results forever").says(0, &[]);
+    restore(&scene, &mut cluster, &[0]);
+    cluster.until_said(0, WAITS);
+    trust(&mut cluster);
+    assert_eq!(cluster.json("ana", "ps 1 --json")["kept_for_seconds"], Value::Null);
+    cluster.until_said(0, "results are kept for ever");
+    cluster.ask("admin", "cluster keep-results 1s").says(0, &[]);
+    wait_for("its removal", || (cluster.runs() == 0).then_some(()));
+}
+
+#[test]
+fn a_trust_disk_that_is_left_among_the_options_gives_no_later_work_up() {
+    for is_backup_older in [false, true] {
+        let scene = Scene::new();
+        let mut cluster = anchored(&scene);
+        back_up(&scene, &mut cluster, &[0]);
+        trust(&mut cluster);
+        wait_for("the note", || cluster.machines[0].dir.join("trusted").exists().then_some(()));
+        if !is_backup_older {
+            fs::remove_dir_all(scene.path("image-0")).unwrap();
+            back_up(&scene, &mut cluster, &[0]);
+        }
+        assert_eq!(cluster.json("ana", "submit ./program sum"), 1);
+        restore(&scene, &mut cluster, &[0]);
+        let says = || cluster.ask("ana", "ps --patience 2");
+        let said = wait_for("an answer", || Some(says()).filter(|it| it.code == Some(0) || it.output.contains(WAITS)));
+        said.says(1, &["--trust-disk is spent"]);
+
+        cluster.kill(&[0]);
+        cluster.machines[0].command.pop();
+        cluster.restart(0);
+        cluster.until_said(0, WAITS);
+        trust(&mut cluster);
+    }
+}
+
+#[test]
+fn a_run_with_a_store_that_completed_after_the_backup_is_complete_and_owes_it_the_results() {
+    let lasting = Lasting::new();
+    let mut cluster = cluster(&lasting.scene, 3, "");
+    lasting.start(&cluster, "--nodes 3");
+    without_store(&lasting, || {
+        with_registries(&mut cluster, BACK_UP);
+        fs::remove_dir(lasting.scene.path("held.d/brake")).unwrap();
+        cluster.ask("ana", "wait 1").says(1, &["is not in its store"]);
+        let has_saves = || cluster.machines.iter().any(|machine| machine.dir.join("runs/1/node-0").exists());
+        wait_for("the saves to go", || (!has_saves()).then_some(()));
+        with_registries(&mut cluster, PUT_BACK);
+        let ended = until(&cluster, |run| run["ended"].is_string() || run["state"] == "complete");
+        assert_eq!(ended["state"], "complete");
+        cluster.ask("ana", "rm 1").says(2, &["is not in its store"]);
+    });
+    lasting.finish(&cluster);
+    assert_eq!(resumed_elsewhere(&lasting), lasting.list.tasks());
+}
+
+#[test]
+fn a_run_whose_disks_have_nothing_goes_on_from_a_stored_save_that_the_registry_has_lost() {
+    let lasting = Lasting::new();
+    let (scene, mut cluster) = (&lasting.scene, StandIn::founded(&lasting.scene, 3, "--cores 1"));
+    lasting.start(&cluster, "--nodes 3 --stall-timeout 9999");
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|it| copy(scene, &format!("cluster/m{it}"), &format!("image-{it}")));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    let before = number(&until(&cluster, |run| run["state"] == "running"), "tasks_saved");
+    until(&cluster, |run| number(run, "tasks_saved") > before);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let stored = number(&until(&cluster, |_| true), "tasks_stored");
+    cluster.kill(&[0, 1, 2]);
+    for machine in 0..3 {
+        put_back(scene, &format!("image-{machine}"), &format!("cluster/m{machine}"));
+        fs::remove_dir_all(cluster.machines[machine].dir.join("runs")).unwrap();
+        cluster.restart(machine);
+    }
+    assert_eq!(number(&lasting.finish(&cluster), "tasks_resumed"), stored);
+}
