@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledgerline_api::client::ask_agent;
+use ledgerline_api::options::random;
 use ledgerline_api::{Reply, Request};
 use ledgerline_files::{about, if_present, sync_parent};
 use ledgerline_host::disk::blocking;
@@ -28,6 +29,8 @@ const DELAY_ALONE: Duration = Duration::from_secs(1);
 /// How often the leader calls the machines that are lost.
 const CALL_EVERY: Duration = Duration::from_millis(800);
 const RETRY: Duration = Duration::from_millis(100);
+/// What an agent says after its name to those that seek the leader, from before it asks the others until it is done.
+pub const FOUNDING: &str = " is about to make a cluster";
 
 /// Answers `cluster init`.
 pub async fn answer(agent: &Agent, role: &Role) -> Reply {
@@ -101,6 +104,9 @@ async fn found(agent: &Agent, note: impl AsyncFnOnce() -> Result<(), String>) ->
     if !agent.voters().is_empty() {
         return Ok(());
     }
+    // Of two agents that say so before they ask each other, at least one hears it. They then try again at different times.
+    sleep(RETRY.mul_f64(f64::from(random::<1>()[0]) / 256.0)).await;
+    let _says_so = agent.founding.lock().await;
     let group = agent.group.borrow().clone().ok_or("this machine can't take part in the registry for now")?;
     let (seeds, errors) = seeds::look_up(agent, &[]).await;
     // A name that doesn't resolve yet may hold the cluster.
@@ -134,7 +140,11 @@ pub async fn call_the_lost(group: &Group<Registry>, leader: &Leader) -> ! {
 /// The agent is asked, and not only its member of the registry, which is empty on a machine that has never voted.
 async fn objection(agent: &Agent, other: SocketAddr, must_answer: bool) -> Option<String> {
     match ask_agent(&agent.dialer, &other.to_string(), &Request::Leader).await {
-        Ok(Reply::Elsewhere(voters, _)) if voters.is_empty() => None,
+        Ok(Reply::Elsewhere(voters, waits)) if voters.is_empty() => {
+            // An address of --join may be this agent's own.
+            let is_another = |it: &&str| it.strip_suffix(FOUNDING).is_some_and(|name| name != agent.config.name);
+            waits.as_deref().filter(is_another).map(String::from)
+        }
         Ok(_) => Some(format!("the agent at {other} knows of one. {ADVICE}")),
         Err(error) => must_answer.then(|| format!("the agent at {other} does not answer: {error}")),
     }

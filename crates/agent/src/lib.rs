@@ -3,6 +3,7 @@
 //! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
 //! while that member leads, so does this agent.
 
+mod abridged;
 mod checkup;
 mod copies;
 mod delivery;
@@ -146,6 +147,8 @@ pub struct Agent {
     revoked: Revocations,
     kept_revocations: Arc<revoked::Kept>,
     trust: Trust,
+    /// Held while it tries to make a cluster.
+    founding: tokio::sync::Mutex<()>,
     notice: Notice,
     /// The watchdog has waited long for a sync.
     slow_sync: tokio::sync::Notify,
@@ -201,6 +204,7 @@ pub async fn run(
         notice: Notice::default(),
         kept_revocations: revoked::Kept::open(dir.join(folder::REVOKED)),
         trust: Trust::open(&config),
+        founding: Default::default(),
         config,
     });
     let switchboard = Switchboard::default();
@@ -250,9 +254,18 @@ impl Agent {
 
     /// Why this machine's member of the registry takes no part for now.
     fn waits(&self) -> Option<String> {
+        if self.founding.try_lock().is_err() {
+            return Some(format!("{}{}", self.config.name, founding::FOUNDING));
+        }
         let waits = self.group.borrow().as_ref().and_then(|group| group.status().borrow().waits.clone());
         let waits = waits.map(|why| if self.trust.is_spent { format!("{why}. {}", trust::SPENT) } else { why });
         waits.or_else(|| self.cant_lead.borrow().clone())
+    }
+
+    /// An agent that is founding has voters before it stops saying so, so this looks in the other order.
+    fn elsewhere(&self) -> Reply {
+        let waits = self.waits();
+        Reply::Elsewhere(self.voters(), waits)
     }
 
     async fn serve(self: Arc<Self>, service: Service, link: Link) -> io::Result<()> {
@@ -304,7 +317,7 @@ impl Agent {
             tokio::pin!(answer);
             let reply = loop {
                 match timeout(ledgerline_api::client::ANSWER_EVERY, &mut answer).await {
-                    Ok(reply) => break reply.unwrap_or_else(|| Reply::Elsewhere(self.voters(), self.waits())),
+                    Ok(reply) => break reply.unwrap_or_else(|| self.elsewhere()),
                     Err(_) => link.send(&Reply::Pending).await?,
                 }
             };

@@ -233,6 +233,7 @@ impl Runs {
     }
 
     fn note(self: Arc<Self>, run: RunId, event: Event) {
+        let event = crate::abridged::abridged(event);
         let state = &mut *self.state.lock();
         let Some(hosted) = state.hosted.get_mut(&run) else { return };
         hosted.has_started |= matches!(event, Event::Report(_, Report::Up(_)));

@@ -239,6 +239,7 @@ fn bad_task(flow: &mut Flow, how: String) {
         }
         flow.task_with("bad", how.clone(), tile.update(), |how, _| match &*how {
             "panic" => panic!("no dry land"),
+            "long" => panic!("no dry land in {} at all", "é".repeat(1 << 20)),
             "segfault" => {
                 // SAFETY: there is none. Nothing is mapped there, and the crash is what the test is about.
                 unsafe { std::ptr::dangling_mut::<u64>().write_volatile(1) };

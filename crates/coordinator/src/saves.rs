@@ -150,6 +150,11 @@ impl Saves {
         self.trouble.as_ref().map(|trouble| trouble.error.clone()).or_else(|| self.delay.warning(run, self.cause(run)))
     }
 
+    /// Whether the last saves have failed.
+    pub fn has_trouble(&self) -> bool {
+        self.trouble.is_some()
+    }
+
     /// The nodes whose parts the save in progress lacks.
     fn awaited<'a>(&'a self, run: &'a Run) -> impl Iterator<Item = NodeId> + Clone {
         (0..run.layout().nodes()).filter(|&node| self.waits_for(node))

@@ -48,6 +48,9 @@ pub struct View {
     pub missing_tiles: Vec<String>,
     /// Why the run is stalled, can't save, or failed.
     pub error: Option<String>,
+    /// Whether that error is of saves that fail, and not of one that is merely late. Only the coordinator's own driver hears it.
+    #[serde(skip)]
+    pub can_not_save: bool,
     /// How far the program says that it has got, from 0 to 1.
     pub progress: Option<f64>,
     /// The list's size and hash, once a node has walked to its end.
@@ -171,6 +174,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
         tasks_saved: run.outbox.tasks_saved,
         missing_tiles: Vec::new(),
         error,
+        can_not_save: run.lack_of_machines().is_some() || saves.has_trouble(),
         progress: run.progress(),
         walk: complete_list.or(run.walks.end()),
         counters,

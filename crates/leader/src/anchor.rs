@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use ledgerline_registry::{Change, Edit};
 use ledgerline_stores::{Anchor, Place, Point};
 use ledgerline_wire::confirmation::Confirmation;
@@ -12,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::store::through;
 use super::{Leader, log};
 
 /// How often the anchor is looked at with no cause.
@@ -153,6 +156,26 @@ impl Leader {
         loop {
             drop(timeout(LOOK_EVERY, trouble.wait_for(Option::is_some)).await);
             self.until_anchor_is_met().await;
+        }
+    }
+
+    /// Returns once the anchor has failed this leader for a while, and works for another voter, which had better lead.
+    pub(super) async fn until_alone_without_anchor(&self) {
+        let Some(anchoring) = &self.anchoring else { return std::future::pending().await };
+        let mut trouble = anchoring.trouble.subscribe();
+        loop {
+            drop(trouble.wait_for(Option::is_some).await);
+            if timeout(SILENCE, trouble.wait_for(Option::is_none)).await.is_ok() {
+                continue;
+            }
+            let others = self.voters().into_iter().filter(|voter| voter.id != self.id);
+            let others = Vec::from_iter(others.filter_map(|voter| self.live.lock().session(voter.id).cloned()));
+            let views = others.into_iter().map(|voter| Anchor::works_in(through(voter, 0, &anchoring.place)));
+            let works = timeout(SILENCE, FuturesUnordered::from_iter(views).any(std::future::ready)).await;
+            // It may just have come back for all.
+            if works == Ok(true) && timeout(SILENCE, self.until_anchor_is_met()).await.is_err() {
+                return;
+            }
         }
     }
 

@@ -211,6 +211,7 @@ impl Leader {
         let deserted = tokio::select! {
             Err(crash) = queue => return Err(crash.into()),
             Err(crash) = files => return Err(crash.into()),
+            () = self.until_alone_without_anchor() => return Err(std::io::Error::other("it led, and another voter reaches the anchor that it can't")),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
             _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick(), self.tend_upgrade(), self.tend_disks()) } => false,

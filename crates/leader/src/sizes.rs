@@ -74,7 +74,7 @@ impl Live {
 }
 
 impl Machines {
-    /// Leaves sick machines out, unless a waiting run of a fixed size can start only with them.
+    /// Leaves sick machines out, unless a waiting run can start only with them.
     fn without(self, sick: &[MachineId], registry: &Registry) -> Self {
         if sick.is_empty() {
             return self;
@@ -83,7 +83,7 @@ impl Machines {
         healthy.retain(|id, _| !sick.contains(id));
         let needs_them = |(&id, run): (&RunId, &Run)| {
             let demand = self.demand(registry, id, run);
-            demand.open.is_none() && !demand.fits(&healthy) && demand.fits(&self.up)
+            !could_start(&demand, &healthy) && could_start(&demand, &self.up)
         };
         let is_needed = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued)).any(needs_them);
         if is_needed { self } else { Self { up: healthy, ..self } }

@@ -87,10 +87,10 @@ impl Stint {
         let is_running = view.state == State::Running;
         if self.is_stopping {
             return Leeway::Stopping;
-        } else if demand.never_saves || is_running && view.error.is_some() {
+        } else if demand.never_saves || is_running && view.can_not_save {
             return Leeway::None;
         }
-        match self.began.filter(|_| is_running && is_settled && view.tasks_saved > 0) {
+        match self.began.filter(|_| is_running && is_settled && view.error.is_none() && view.tasks_saved > 0) {
             Some((began, _)) => {
                 let (start, save) = (began - self.launched, save_time(view));
                 Leeway::Resizes(OVERHEAD + save + if self.was_resized { start } else { start * 2 + save })
@@ -151,6 +151,15 @@ impl Live {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_whose_save_is_overdue_gives_way_and_one_that_can_not_save_does_not() {
+        let leeway = |can_not_save| {
+            let view = View { state: State::Running, error: Some("no save".into()), can_not_save, ..View::default() };
+            Stint::new(None, false).leeway(&Demand::default(), &view, true)
+        };
+        assert!(matches!([false, true].map(leeway), [Leeway::Stops, Leeway::None]));
+    }
 
     #[test]
     fn the_time_for_a_last_save_runs_only_while_a_higher_run_waits() {

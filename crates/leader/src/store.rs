@@ -36,6 +36,7 @@ use tokio_util::sync::DropGuard;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::application::take_over;
+pub use self::relay::through;
 pub use self::salvage::StoredResults;
 use self::stops::Warning;
 use super::sessions::Session;

@@ -20,6 +20,12 @@ impl Anchor {
         Self(Outside::create(place).await?).put(MARK.into()).await
     }
 
+    /// Whether this view of a place shows an anchor that can be written.
+    pub async fn works_in(outside: Outside) -> bool {
+        let is_marked = outside.ask(Kind::Has(MARK.into())).await.is_ok_and(|said| said.is_so);
+        is_marked && Self(outside).put(MARK.into()).await.is_ok()
+    }
+
     /// Opens an anchor, and reads its points.
     pub async fn read(place: &Place) -> Result<(Self, Vec<Point>)> {
         let read = async {

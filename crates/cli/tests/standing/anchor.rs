@@ -135,3 +135,20 @@ fn no_cluster_is_made_beside_the_one_that_an_anchor_knows() {
     cluster.until_said(0, "--found does nothing");
     cluster.ask("admin", "cluster init --patience 2").says(1, &["the anchor", "knows of one"]);
 }
+
+#[test]
+fn a_leader_that_alone_loses_the_anchors_mount_makes_way() {
+    let scene = Scene::new();
+    scene.ledgerline("cluster anchor anchor").says(0, &[]);
+    let mut cluster = StandIn::founding(&scene, 3, "");
+    for machine in 0..3 {
+        std::os::unix::fs::symlink("anchor", scene.path(&format!("mount-{machine}"))).unwrap();
+        cluster.machines[machine].command.push(format!("--anchor=mount-{machine}"));
+        cluster.restart(machine);
+    }
+    cluster.until_whole(3);
+    let leader = cluster.leader();
+    fs::remove_file(scene.path(&format!("mount-{leader}"))).unwrap();
+    cluster.ask("admin", "credentials revoke ben --patience 100").says(0, &[]);
+    assert_ne!(cluster.leader(), leader);
+}

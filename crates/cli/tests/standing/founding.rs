@@ -32,6 +32,26 @@ fn agents_are_a_cluster_once_the_admin_says_so() {
 }
 
 #[test]
+fn init_at_several_agents_at_once_makes_one_cluster() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 4, "--voters 3");
+    cluster.machines[0].command.retain(|word| word != "--found");
+    (0..4).for_each(|machine| cluster.restart(machine));
+    (0..4).for_each(|machine| cluster.until_said(machine, "still looking for the leader"));
+    // Its late answer lines the others up.
+    crate::support::signal(cluster.machines[3].pid, libc::SIGSTOP);
+    let init =
+        |at: usize| cluster.command("admin", &format!("cluster init --cluster {}", cluster.machines[at].address));
+    let commands = [0, 1, 2].map(|at| crate::support::Run::start(&scene, init(at)));
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    crate::support::signal(cluster.machines[3].pid, libc::SIGCONT);
+    commands.into_iter().for_each(|command| _ = command.wait().says(0, &[]));
+    wait_for("sessions", || (cluster.logged().matches("in session with").count() >= 3).then_some(()));
+    assert_eq!(cluster.logged().matches("with fencing token 1\n").count(), 1);
+    cluster.until_whole(3);
+}
+
+#[test]
 fn a_folder_whose_cluster_was_made_otherwise_spends_its_found_too() {
     let scene = Scene::new();
     let mut cluster = StandIn::founded(&scene, 2, "");

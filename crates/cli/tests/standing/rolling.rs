@@ -177,21 +177,3 @@ fn a_machine_may_go_back_until_the_last_is_upgraded_and_scripts_keep_their_pytho
     start_next(&mut cluster, 0);
     cluster.until_whole(3);
 }
-
-#[test]
-fn results_that_another_release_has_stored_come_with_its_name() {
-    let scene = Scene::new();
-    fs::write(scene.path("dem.tif"), terrain()).unwrap();
-    fs::write(scene.path("short.toml"), "terrain = 'dem.tif'\nduration_s = 60\nrain_mm_h = 50").unwrap();
-    let cluster = StandIn::founded(&scene, 2, "");
-    let submit = |is_next: bool, store: &str, rest: &str| {
-        let command = cluster.command("ana", &format!("submit --store {store} {rest} flood short.toml"));
-        Run::start(&scene, if is_next { by_next(&command) } else { command }).wait()
-    };
-    for (is_next, release) in [(false, env!("CARGO_PKG_VERSION")), (true, NEXT)] {
-        submit(is_next, release, "--wait").says(0, &[]);
-        submit(!is_next, release, "--wait").says(0, &[&format!("release {release} computed these results")]);
-        assert!(!submit(is_next, release, "--out out").says(0, &["fetching the work"]).output.contains("release"));
-    }
-    cluster.ask("ana", "fetch 5 --out out").says(0, &[&format!("stored results of release {NEXT}")]);
-}

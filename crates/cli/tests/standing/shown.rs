@@ -205,3 +205,11 @@ fn a_new_leader_says_that_an_awaited_machine_may_have_the_copies_that_it_lacks()
     assert_ne!(status["short_of_copies"], 0, "0 says that it is safe to lose a machine");
     cluster.ask("admin", "cluster status").says(0, &["unless an awaited machine has one"]);
 }
+
+#[test]
+fn a_long_error_keeps_its_start_and_its_end() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    cluster.ask("ana", "submit --wait --nodes 1 ./program bad-task long").says(1, &["no dry land in é", "é at all"]);
+    assert!(cluster.json("ben", "ps --json").to_string().len() < 100_000);
+}

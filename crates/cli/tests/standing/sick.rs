@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use crate::stand_in::StandIn;
-use crate::support::{List, Scene, Task, throttled, wait_for};
+use crate::support::{List, MIB, Scene, SmallDisks, Task, throttled, wait_for};
 
 #[test]
 fn a_very_slow_machine_is_left_named_given_no_work_and_taken_back_once_it_is_well() {
@@ -41,4 +41,24 @@ fn a_very_slow_machine_is_left_named_given_no_work_and_taken_back_once_it_is_wel
         cluster.ask("ana", &format!("submit --nodes 4 --out wide {}", scene.tasks(&short))).says(0, &[]);
     });
     wait_for("its return", || view()[place]["sick"].is_null().then_some(()));
+}
+
+#[test]
+#[ignore = "needs mount namespaces"]
+fn a_run_whose_workers_fit_only_on_a_sick_machine_starts_there() {
+    let scene = Scene::new();
+    let disks = SmallDisks::new(&scene, &["cluster/m3"], 100 * MIB);
+    let mut cluster = StandIn::founding(&scene, 4, "--voters 3");
+    cluster.machines[3].command.splice(..0, disks.enter());
+    for (machine, options) in ["--cores=1", "--cores=1", "--cores=1", "--cores=4 --no-vote"].into_iter().enumerate() {
+        cluster.machines[machine].command.extend(options.split(' ').map(String::from));
+        cluster.restart(machine);
+    }
+    cluster.until_whole(3);
+    std::fs::write(disks.path("cluster/m3/stranger"), vec![1; 97 * MIB as usize]).unwrap();
+    let is_sick = || cluster.json("ana", "cluster status --json")["machines"][3]["sick"] == "full_disk";
+    wait_for("the verdict", || is_sick().then_some(()));
+    cluster.json("ana", &format!("submit --workers 4 {}", scene.tasks(&List::ring(4, 64, 2))));
+    let has_word = |run: &Value| run["state"] != "queued" || run["waiting"].to_string().contains("too few machines");
+    assert_ne!(crate::notices::until(&cluster, has_word)["state"], "queued");
 }

@@ -359,3 +359,20 @@ fn a_run_that_waits_for_its_store_tries_its_own_disks_again() {
     fs::rename(path("away"), path("store")).unwrap();
     lasting.finish(&cluster);
 }
+
+#[test]
+fn results_that_another_release_has_stored_come_with_its_name() {
+    let scene = Scene::new();
+    let cluster = cluster(&scene, 2, "");
+    let submit = || cluster.ask("ana", "submit --store store --resume --wait ./program sum");
+    submit().says(0, &[]);
+    assert!(!submit().says(0, &["fetching the work"]).output.contains("release"));
+    let (name, file) = scene.files("store").into_iter().find(|(name, _)| name.ends_with(".manifest")).unwrap();
+    let text = String::from_utf8(file[..file.len() - 32].into()).unwrap();
+    for release in ["0.7.0", "99.0.0"] {
+        let text = text.replace(&format!("\"{}\"", env!("CARGO_PKG_VERSION")), &format!("\"{release}\""));
+        let sealed = [text.as_bytes(), blake3::hash(text.as_bytes()).as_bytes()].concat();
+        fs::write(scene.path("store").join(&name), sealed).unwrap();
+        submit().says(0, &[&format!("release {release} computed these results")]);
+    }
+}

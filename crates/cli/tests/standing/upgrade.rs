@@ -176,6 +176,7 @@ fn a_floods_stored_results_of_0_6_0_are_fetched_as_that_releases_and_its_save_is
         |store: &str, rest: &str| cluster.ask("ana", &format!("submit --store {} {rest}", scene.path(store).display()));
     submit("flood", "--out old flood short.toml").says(0, &["release 0.6.0 computed these", "another --store"]);
     assert_has_results_of("0.6.0", &scene, "old", "flood");
+    cluster.ask("ana", "fetch 1 --out again").says(0, &["the stored results of release 0.6.0"]);
     submit("flood", "flood long.toml").says(2, &["release 0.6.0", "cluster salvage --store"]);
     for rest in ["--dump flood short.toml", "flood long.toml"] {
         let store = if rest.contains("long") { "flood-save" } else { "flood" };

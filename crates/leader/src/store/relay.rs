@@ -50,7 +50,8 @@ async fn has_objects(view: Result<Outside>) -> Option<Outside> {
     (view.is_empty().await == Ok(false)).then_some(view)
 }
 
-fn through(machine: Arc<Session>, id: RunId, place: &Place) -> Outside {
+/// A place as `machine` sees it.
+pub fn through(machine: Arc<Session>, id: RunId, place: &Place) -> Outside {
     let own_place = place.clone();
     let caller = move |call| {
         let (machine, place) = (machine.clone(), own_place.clone());
