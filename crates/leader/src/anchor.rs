@@ -3,6 +3,7 @@
 //! The anchor has what a client is about to learn before the client does. A leader reads it as it takes over, and before
 //! it confirms work, since its own memory may have been put back too.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -128,6 +129,32 @@ impl Leader {
             sleep(RETRY).await;
         }
         anchoring.trouble.send_replace(None);
+    }
+
+    /// Whether the anchor is known to keep clients out.
+    pub(super) fn is_anchor_away(&self) -> bool {
+        self.anchoring.as_ref().is_some_and(|it| it.trouble.borrow().is_some())
+    }
+
+    /// A run that has failed or was cancelled has no coordinator. If its ending must wait for the anchor, it goes to the queue
+    /// meanwhile, so that repairs look after its save. It does not start while the answer is held.
+    pub(super) async fn set_down_while_anchor_is_away(&self, edit: &mut Edit) -> Option<Arc<()>> {
+        let (Edit::End(id, ending, lines), Some(anchoring)) = (edit, &self.anchoring) else { return None };
+        ending.resumable.then_some(())?;
+        let mut trouble = anchoring.trouble.subscribe();
+        tokio::select! {
+            () = self.until_anchor_is_met() => return None,
+            _ = trouble.wait_for(Option::is_some) => {}
+        }
+        let held = Arc::new(());
+        self.with(|live, registry| {
+            live.set_down.retain(|_, held| held.strong_count() > 0);
+            registry.runs.get(id)?.is_under_way().then(|| live.set_down.insert(*id, Arc::downgrade(&held)))
+        })?;
+        let requeue = Edit::Requeue(*id, ending.view.clone().into(), std::mem::take(lines));
+        self.propose(self.for_all_machines(Change::In(self.fencing_token, requeue))).await;
+        self.retire(*id);
+        Some(held)
     }
 
     /// Gives the `answer` once the anchor has all that it may show, or else says why the anchor fails.

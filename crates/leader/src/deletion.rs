@@ -4,6 +4,7 @@
 //! not know a run is no such evidence, since the registry may be an old one. So every copy of a part has its run's
 //! [`Claim`] on its own disk, and only files with no standing claim are treated as a cache.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -128,17 +129,23 @@ impl Live {
         }
     }
 
-    /// A run that the registry has lost, and of which this machine holds results. Nothing copies those.
-    pub fn lost_run_on(&self, registry: &Registry, machine: MachineId) -> Option<RunId> {
-        self.session(machine)?;
-        let removed = registry.removed_runs().collect();
-        self.files.held_by(machine).find_map(|blob| {
+    /// Those of the `files` that are results of a run which the registry has lost, each with that run.
+    pub fn of_lost_runs(&self, registry: &Registry, files: impl Iterator<Item = Blob>) -> Vec<(Blob, RunId)> {
+        let removed = LazyCell::new(|| registry.removed_runs().collect());
+        let of_lost_run = |blob: Blob| {
             let is_lost = |claim: &Claim| {
                 registry.runs.get(&claim.run).is_none_or(|run| run.spec.receipt(blob) != claim.receipt)
                     && !is_void(registry, &removed, &blob.hash, *claim)
             };
-            self.spared.claims(blob).find(is_lost).map(|claim| claim.run)
-        })
+            Some((blob, self.spared.claims(blob).find(is_lost)?.run))
+        };
+        files.filter_map(of_lost_run).collect()
+    }
+
+    /// A run that the registry has lost, and of which this machine holds results.
+    pub fn lost_run_on(&self, registry: &Registry, machine: MachineId) -> Option<RunId> {
+        self.session(machine)?;
+        Some(self.of_lost_runs(registry, self.files.held_by(machine)).first()?.1)
     }
 
     /// Deletes those of `blobs` that nothing needs or claims. The caller has just confirmed that it leads.

@@ -194,8 +194,9 @@ impl Leader {
         tokio::join!(survey, self.age_results());
     }
 
+    /// Results age only while they can be fetched. The time is counted in ticks, so a pause of the leader adds none.
     async fn age_results(&self) {
-        let mut since = Instant::now();
+        let mut span = Duration::ZERO;
         loop {
             sleep(TICK).await;
             if self.group.peek(Registry::doubts_age) {
@@ -204,13 +205,13 @@ impl Leader {
                     "work was given up, so results are kept for ever until the admin gives `cluster keep-results` again",
                 );
             }
-            match self.group.peek(|registry| registry.limits.results_age) {
-                None => since = Instant::now(),
-                Some(age) if since.elapsed() >= (age / AGE_STEPS).min(LONGEST_STEP) => {
-                    let span = since.elapsed();
-                    self.commit(Edit::Aged(span)).await;
-                    // A run that completed during the commit must not be charged for the time before that.
-                    since = Instant::now();
+            span += TICK;
+            match self.group.peek(|registry| registry.limits.results_age).filter(|_| !self.is_anchor_away()) {
+                None => span = Duration::ZERO,
+                Some(age) if span >= (age / AGE_STEPS).min(LONGEST_STEP) => {
+                    // Nobody may have noticed yet that the anchor is away.
+                    self.until_anchor_is_met().await;
+                    self.commit(Edit::Aged(std::mem::take(&mut span))).await;
                     self.remove_expired().await;
                 }
                 Some(_) => {}

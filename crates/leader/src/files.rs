@@ -338,6 +338,8 @@ impl Live {
                 *copies = run.copies().max(*copies);
             }
         }
+        let lost = self.of_lost_runs(registry, self.files.all().filter(|blob| !needed.contains_key(blob)));
+        needed.extend(lost.into_iter().map(|(blob, _)| (blob, COPIES)));
         needed
     }
 

@@ -36,6 +36,7 @@ mod store;
 mod submit;
 mod tally;
 mod token;
+mod unrecorded;
 mod upgrade;
 mod voters;
 mod witnesses;
@@ -149,6 +150,10 @@ struct Live {
     gauges: HashMap<RunId, Gauge>,
     /// The machine of another cluster that called last, and when.
     stranger: Option<(String, Instant)>,
+    /// The runs that have stopped, and whose endings wait for the anchor.
+    set_down: HashMap<RunId, std::sync::Weak<()>>,
+    unrecorded: unrecorded::Unrecorded,
+    lost_lists: packing::LostLists,
     /// The revocations that agents have given back, until they are committed.
     given_back: Revocations,
     load: Load,
@@ -214,7 +219,7 @@ impl Leader {
             () = self.until_alone_without_anchor() => return Err(std::io::Error::other("it led, and another voter reaches the anchor that it can't")),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick(), self.tend_upgrade(), self.tend_disks()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick(), self.tend_upgrade(), self.tend_disks(), self.tend_unrecorded()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");
@@ -222,13 +227,27 @@ impl Leader {
     }
 
     /// Commits an edit. If that fails this leader steps down, and the caller is dropped.
-    async fn commit(&self, edit: Edit) {
+    async fn commit(&self, mut edit: Edit) {
+        let _held = self.set_down_while_anchor_is_away(&mut edit).await;
         let change = self.for_all_machines(Change::In(self.fencing_token, edit));
         if Registry::confirms(&change) {
-            self.hear_witnesses().await;
-            self.until_anchor_is_met().await;
+            self.until_free_to_confirm().await;
         }
         self.propose(change).await;
+    }
+
+    /// Like [`Leader::commit`], for an edit that confirms work and rests on a check. The anchor may take any time, so the
+    /// check comes after that.
+    async fn commit_checked<T>(&self, check: impl FnOnce() -> Result<(Edit, T), String>) -> Result<T, String> {
+        self.until_free_to_confirm().await;
+        let (edit, found) = check()?;
+        self.propose(self.for_all_machines(Change::In(self.fencing_token, edit))).await;
+        Ok(found)
+    }
+
+    async fn until_free_to_confirm(&self) {
+        self.hear_witnesses().await;
+        self.until_anchor_is_met().await;
     }
 
     async fn propose(&self, change: Change) {

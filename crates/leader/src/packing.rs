@@ -5,6 +5,7 @@
 //! if its registry [has lost that completion](lost_endings).
 
 mod lost_endings;
+mod lost_runs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use ledgerline_coordinator::{MachineId, Outcome};
 use ledgerline_registry::session::Ask;
 use ledgerline_registry::{Registry, Run};
 
+pub use self::lost_runs::LostLists;
 use super::files::COPIES;
 use super::sessions::Session;
 use super::{Leader, Live, deletion};
@@ -80,6 +82,9 @@ impl Live {
     /// The list for which this machine, which takes no work, is still needed. Enough others must have it: the holders of
     /// each part, or any machines in the place of those that can't write it.
     pub fn list_that_needs(&self, registry: &Registry, machine: MachineId) -> Option<String> {
+        if let Some(id) = self.lost_list_on(registry, machine) {
+            return Some(format!("the packing list of a run {id} that the registry has lost"));
+        }
         let (session, wanted) = (self.session(machine)?, self.working(registry).take(COPIES).count());
         registry.runs.iter().find_map(|(&id, run)| {
             let may_have_list = session.packing_lists.lock().contains_key(&id);
@@ -123,7 +128,7 @@ impl Leader {
                 self.send_list(id, std::slice::from_ref(&session)).await;
             }
         };
-        join_all(lacking.into_values().map(send_in_turn)).await;
+        tokio::join!(join_all(lacking.into_values().map(send_in_turn)), self.send_lost_lists());
     }
 
     /// Lets a run's lists reach the disks before a client hears that it is complete. A slow disk only delays the answer.

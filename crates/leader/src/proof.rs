@@ -74,7 +74,9 @@ impl Live {
 
     /// How many parts of a run's save are not proved to be on as many working machines and zones as they could be.
     pub fn parts_short(&self, registry: &Registry, id: RunId, run: &Run) -> u32 {
-        let Some(record) = run.record().filter(|record| record.save().is_some() && is_of_use(run)) else { return 0 };
+        let Some(record) = run.record().filter(|record| record.save().is_some() && is_of_use(run)) else {
+            return self.unrecorded.holders(id, run).next().is_some().into();
+        };
         let wanted = attainable(registry, run.copies());
         // Which zones a run under way can use, only its coordinator knows.
         let zones = if run.is_under_way() { Zones::default() } else { self.zones(registry) };
@@ -110,7 +112,7 @@ impl Live {
                 self.may_have_folder(id, record, machine) && self.parts_short(registry, id, run) > 0
             }
             Some(record) => self.holds_last_copy(registry, record, machine),
-            None => false,
+            None => self.unrecorded.holders(id, run).any(|it| it == machine),
         };
         registry.runs.iter().find(needs).map(|(&id, _)| id)
     }

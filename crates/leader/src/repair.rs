@@ -123,6 +123,10 @@ impl Live {
 
     /// Whether a repair of the run is due that may need a folder on `machine`, which is on notice.
     pub(super) fn has_save_to_hand_on(&self, registry: &Registry, id: RunId, run: &Run, machine: MachineId) -> bool {
+        if self.unrecorded.holders(id, run).any(|it| it == machine) {
+            // Only a run that can start finds those.
+            return run.ending().is_none() && self.working(registry).any(|it| it.profile.size.cores > 0);
+        }
         run.kept.as_deref().filter(|record| record.save().is_some()).is_some_and(|record| {
             self.may_have_folder(id, record, machine)
                 && !self.has_failed_repair(id)

@@ -277,19 +277,18 @@ impl Leader {
         } else if *role == Role::Admin && self.group.peek(is_unknown) {
             return self.remove_lost(role, id).await;
         }
-        let permitted = self.with_run(id, |live, registry, run| {
+        let check = |live: &mut Live, registry: &Registry, run: &Run| {
             may_change(role, id, run)?;
             let permit = registry.may_remove(id, why).map_err(|obstacle| match obstacle {
                 Obstacle::NotEnded | Obstacle::NotAged => not_ended(),
                 Obstacle::Unstored => live.refusal_for_store(id, run),
             })?;
-            Ok((permit, Vec::from_iter(run.needs().into_iter().chain(run.spec.package.shipped()))))
-        });
-        let (permit, blobs) = match permitted {
-            Err(_) if self.group.peek(|registry| registry.is_removed(id)) => return Ok(Reply::Done),
-            permitted => permitted?,
+            Ok((Edit::Remove(permit), Vec::from_iter(run.needs().into_iter().chain(run.spec.package.shipped()))))
         };
-        self.commit(Edit::Remove(permit)).await;
+        let blobs = match self.commit_checked(|| self.with_run(id, check)).await {
+            Err(_) if self.group.peek(|registry| registry.is_removed(id)) => return Ok(Reply::Done),
+            blobs => blobs?,
+        };
         self.with(|live, registry| {
             // A resumption may have been committed first.
             if !registry.is_removed(id) {

@@ -144,7 +144,7 @@ impl Live {
     pub(super) fn reasons(&self, registry: &Registry) -> Reasons {
         let machines = self.machines(registry);
         let waits = Waits::new(&machines.up, &self.running(registry, &machines), self.intent.clone());
-        let for_stores = self.awaiting_stores().map(|(id, why)| (id, why.clone())).collect();
+        let for_stores = self.awaiting_stores().map(|(id, why)| (id, why.into())).collect();
         Reasons { machines, waits, budget: self.holdings.budget(registry), for_stores }
     }
 

@@ -238,6 +238,7 @@ impl Leader {
         live.files.listed_anew(session.id, files.held);
         live.files.listed_aside(session.id, files.set_aside);
         self.take_back_results(registry, session, &inventory);
+        live.unrecorded.note(registry, session.id, &inventory);
         live.note_folders(registry, session, &inventory);
         for (id, run) in &live.runs {
             run.introduce(session, inventory.remove(id).unwrap_or_default(), registry);

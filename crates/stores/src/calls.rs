@@ -13,7 +13,8 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
 use crate::listing::Name;
-use crate::objects::{LONG, OWN_FOLDER, SHORT, blocking, if_present, time_for, within};
+use crate::objects::{LONG, OWN_FOLDER, SHORT, blocking, if_present, time_for};
+use crate::threads::within_at;
 use crate::{Generation, Place, Result};
 
 /// One request to a store. Objects go by their names in its own folder.
@@ -54,7 +55,11 @@ pub type Caller = Arc<dyn Fn(Call) -> BoxFuture<'static, Result<Said>> + Send + 
 /// Makes them on this machine.
 pub(crate) fn direct(objects: Arc<dyn ObjectStore>, place: &Place) -> Caller {
     let folder = place.folder().map(|folder| folder.join(OWN_FOLDER));
-    Arc::new(move |Call(call)| Box::pin(within(call.limit(), call.make(objects.clone(), folder.clone()))))
+    let place = place.clone();
+    Arc::new(move |Call(call)| {
+        let (place, objects, folder) = (place.clone(), objects.clone(), folder.clone());
+        Box::pin(async move { within_at(&place, call.limit(), call.make(objects, folder)).await })
+    })
 }
 
 impl Kind {

@@ -3,7 +3,6 @@
 //! A file is stored in pieces, each an object of its own. A multipart upload would leave parts behind whenever a machine
 //! is reclaimed, which no listing shows and the bucket's owner pays for.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -13,13 +12,13 @@ use std::sync::Arc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledgerline_blobs::Blob;
 use ledgerline_files::about;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::format::READS;
 use crate::listing::{Name, Object};
 use crate::objects::blocking;
+use crate::threads::Turns;
 use crate::{Error, Generation, Outside, Result};
 
 /// This is part of the format.
@@ -45,12 +44,10 @@ impl File {
 }
 
 impl Outside {
-    /// Bounds the memory that a process's transfers take. Each store has its own, so one that hangs holds up no other.
+    /// Bounds the memory that a process's transfers take.
     fn turns(&self) -> Arc<Semaphore> {
-        static TURNS: Mutex<BTreeMap<String, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
-        let mut turns = TURNS.lock();
-        turns.retain(|_, turns| Arc::strong_count(turns) > 1);
-        turns.entry(self.place.to_string()).or_insert_with(|| Semaphore::new(AT_ONCE).into()).clone()
+        static TRANSFERS: Turns = Turns::new(AT_ONCE);
+        TRANSFERS.at(&self.place)
     }
 
     /// Stores what `path` holds, and fails unless the store then has `file`. It stops once a later generation has begun.

@@ -11,7 +11,8 @@ use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use tokio::sync::Semaphore;
 
-use crate::objects::{BRIEF, LONG, bucket, if_present, runtime, within};
+use crate::objects::{BRIEF, LONG, bucket, if_present};
+use crate::threads::{runtime, within};
 use crate::{Error, Place, Result};
 
 /// Bounds the connections, and the memory that their answers take.

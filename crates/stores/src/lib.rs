@@ -39,6 +39,7 @@ mod place;
 mod probe;
 #[cfg(test)]
 mod tests;
+mod threads;
 
 pub use anchor::{Anchor, Point};
 pub use calls::{Call, Caller, Said};

@@ -5,7 +5,7 @@ use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_files::{about, create_durably, sync_parent, without_logins};
@@ -14,14 +14,13 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, PutMode, RetryConfig};
 use parking_lot::Mutex;
-use tokio::runtime::Runtime;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::{self, Call, Caller, Said};
 use crate::files::PIECE;
 use crate::format::READS;
-use crate::listing::{Listing, Name};
+use crate::listing::{Listing, Name, Object};
 use crate::place::Kind;
+use crate::threads::within_at;
 use crate::{Error, Generation, Place, Result};
 
 /// Nothing outside this folder of a store is ever written or deleted.
@@ -39,12 +38,6 @@ pub(crate) const BRIEF: Duration = Duration::from_secs(30);
 pub(crate) fn time_for(bytes: u64) -> Duration {
     SHORT + LONG.mul_f64(bytes as f64 / PIECE as f64)
 }
-
-/// Stores have threads of their own. A mount that hangs then takes none that a run needs, and TLS delays no heartbeat.
-static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(2).max_blocking_threads(64).thread_name("outside").enable_all().build()
-});
 
 /// An open store. Clones share it.
 #[derive(Clone)]
@@ -83,14 +76,14 @@ impl Outside {
                     _ => Error::Refused(format!("{error}. Name a folder in which the agents' account may write")),
                 })
             };
-            within(SHORT, blocking(make)).await?;
+            within_at(place, SHORT, blocking(make)).await?;
         }
         Self::open(place).await
     }
 
     /// A folder must exist. A bucket is reached with the `AWS_` variables of this process.
     pub async fn open(place: &Place) -> Result<Self> {
-        let place = place.clone();
+        let (asked, place) = (place, place.clone());
         let open = move || {
             let objects: Arc<dyn ObjectStore> = match place.kind() {
                 Kind::Folder(path) => {
@@ -100,7 +93,7 @@ impl Outside {
             };
             Ok(Self::through(calls::direct(objects, &place), place))
         };
-        within(SHORT, blocking(open)).await
+        within_at(asked, SHORT, blocking(open)).await
     }
 
     /// The store that `caller` reaches.
@@ -117,9 +110,9 @@ impl Outside {
         self.call(Call(call)).await
     }
 
-    /// Whether it has no object at all.
-    pub async fn is_empty(&self) -> Result<bool> {
-        Ok(self.list().await?.0.is_empty())
+    /// Whether some run has claimed it. A folder under a mount point has at most a probe.
+    pub async fn is_claimed(&self) -> Result<bool> {
+        Ok(self.list().await?.names().any(|name| matches!(name.object, Object::Claim | Object::Manifest)))
     }
 
     pub(crate) async fn list(&self) -> Result<Listing> {
@@ -209,19 +202,6 @@ pub(crate) fn if_present<T>(result: object_store::Result<T>) -> Result<Option<T>
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         result => Ok(Some(result?)),
     }
-}
-
-pub(crate) fn runtime() -> Result<&'static Runtime> {
-    RUNTIME.as_ref().map_err(|error| Error::Failed(error.to_string()))
-}
-
-pub(crate) async fn within<T: Send + 'static>(
-    limit: Duration,
-    work: impl Future<Output = Result<T>> + Send + 'static,
-) -> Result<T> {
-    let task = AbortOnDropHandle::new(runtime()?.spawn(async move { tokio::time::timeout(limit, work).await }));
-    let late = |_| Error::Failed(format!("it has not answered for {} s", limit.as_secs()));
-    task.await.map_err(io::Error::from)?.map_err(late)?
 }
 
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

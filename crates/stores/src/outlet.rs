@@ -15,8 +15,9 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{open, seal};
-use crate::objects::{LONG, OWN_FOLDER, SHORT, blocking, bucket, if_present, time_for, within};
+use crate::objects::{LONG, OWN_FOLDER, SHORT, blocking, bucket, if_present, time_for};
 use crate::place::Kind;
+use crate::threads::within;
 use crate::{Error, Place, Result};
 
 const MARK: &str = ".ledgerline-results";

@@ -140,15 +140,62 @@ fn no_cluster_is_made_beside_the_one_that_an_anchor_knows() {
 fn a_leader_that_alone_loses_the_anchors_mount_makes_way() {
     let scene = Scene::new();
     scene.ledgerline("cluster anchor anchor").says(0, &[]);
-    let mut cluster = StandIn::founding(&scene, 3, "");
+    // Each agent has a working folder of its own, and so its own view of this path.
+    let mut cluster = StandIn::founding(&scene, 3, "--anchor /proc/self/cwd/anchor");
     for machine in 0..3 {
-        std::os::unix::fs::symlink("anchor", scene.path(&format!("mount-{machine}"))).unwrap();
-        cluster.machines[machine].command.push(format!("--anchor=mount-{machine}"));
+        let view = scene.path(&format!("view-{machine}"));
+        fs::create_dir(&view).unwrap();
+        for name in ["anchor", "cluster"] {
+            std::os::unix::fs::symlink(scene.path(name), view.join(name)).unwrap();
+        }
+        cluster.machines[machine].command.insert(1, format!("--chdir={}", view.display()));
         cluster.restart(machine);
     }
     cluster.until_whole(3);
     let leader = cluster.leader();
-    fs::remove_file(scene.path(&format!("mount-{leader}"))).unwrap();
+    fs::remove_file(scene.path(&format!("view-{leader}/anchor"))).unwrap();
     cluster.ask("admin", "credentials revoke ben --patience 100").says(0, &[]);
     assert_ne!(cluster.leader(), leader);
+}
+
+#[test]
+fn a_run_that_fails_while_the_anchor_is_away_has_its_save_handed_on() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 400));
+    scene.ledgerline("cluster anchor anchor").says(0, &[]);
+    let mut cluster = StandIn::founding(&scene, 5, "--voters 1 --anchor anchor --notice 9999");
+    cluster.join_only(1);
+    (0..5).for_each(|at| cluster.machines[at].command.push(format!("--cores={}", u8::from(at > 0))));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    scene.model("held", &list, 40, "");
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 --time-limit 20 ./held");
+    let saved = crate::resume::until(&cluster, 1, |now| now.tasks_saved > 0).tasks_saved;
+    fs::rename(scene.path("anchor"), scene.path("away")).unwrap();
+    [3, 4].into_iter().for_each(|machine| cluster.restart(machine));
+    let is_idle = |it: &serde_json::Value| it["up"] == true && it["used"]["cores"] == 0;
+    let machines = || cluster.json("admin", "cluster status --json")["machines"].take();
+    wait_for("its stop", || {
+        (machines().as_array().unwrap().iter().filter(|it| is_idle(it)).count() == 5).then_some(())
+    });
+    crate::notices::give_notice(&cluster, &[1, 2]);
+    fs::rename(scene.path("away"), scene.path("anchor")).unwrap();
+    cluster.ask("ana", "wait 1").says(1, &["time"]);
+    fs::remove_dir(scene.path("held.d/brake")).unwrap();
+    assert!(cluster.ask("ana", "resume 1 --out out").right(&list).count("tasks_executed") <= list.tasks() - saved);
+}
+
+#[test]
+fn results_do_not_age_while_the_anchor_keeps_their_owner_out() {
+    let scene = Scene::new();
+    let cluster = anchored(&scene, 2);
+    cluster.ask("ana", "submit --wait ./program sum").says(0, &[]);
+    let left = || cluster.json("ana", "ps 1 --json")["kept_for_seconds"].as_f64().unwrap();
+    cluster.ask("admin", "cluster keep-results 60s").says(0, &[]);
+    let (before, began) = (left(), std::time::Instant::now());
+    fs::rename(scene.path("anchor"), scene.path("away")).unwrap();
+    let outage = std::time::Instant::now();
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    let outage = outage.elapsed();
+    fs::rename(scene.path("away"), scene.path("anchor")).unwrap();
+    // Half of the outage allows for the step that had begun, and for the time before `began`.
+    assert!(before - left() < (began.elapsed() - outage / 2).as_secs_f64());
 }

@@ -107,7 +107,7 @@ fn results_that_an_old_registry_never_knew_stay_on_machines_that_have_nothing_el
     (0..3).for_each(|machine| cluster.restart(machine));
     with_registries(&mut cluster, &format!("{PUT_BACK}; rm -rf runs logs"));
     sweep(&mut cluster, first[0]);
-    assert_eq!(holders(&cluster, &part).len(), 1);
+    wait_for("its second copy", || (holders(&cluster, &part).len() == 2).then_some(()));
     cluster.ask("admin", "rm 1").says(0, &[]);
     wait_for("the part to go", || parts(&cluster).is_empty().then_some(()));
 }

@@ -41,3 +41,10 @@ fn the_systemd_units_command_founds_a_cluster_and_stops_cleanly() {
     signal(agent.pid(), libc::SIGTERM);
     agent.wait().says(0, &[]);
 }
+
+#[test]
+fn the_systemd_unit_stops_before_network_mounts() {
+    let unit = include_str!("../../../../deploy/ledgerline-agent.service");
+    let mut after = unit.lines().filter_map(|line| line.strip_prefix("After=")).flat_map(str::split_whitespace);
+    assert!(after.any(|it| it == "remote-fs.target"));
+}

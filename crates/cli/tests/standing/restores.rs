@@ -11,7 +11,7 @@ use crate::own_folder::{copy, put_back};
 use crate::stand_in::{Machine, StandIn};
 use crate::store::{Lasting, cluster, number};
 use crate::store_stops::{resumed_elsewhere, without_store};
-use crate::support::{Scene, wait_for};
+use crate::support::{List, Scene, wait_for};
 
 fn anchored(scene: &Scene) -> StandIn<'_> {
     scene.ledgerline("cluster anchor anchor").says(0, &[]);
@@ -139,4 +139,62 @@ fn a_run_whose_disks_have_nothing_goes_on_from_a_stored_save_that_the_registry_h
         cluster.restart(machine);
     }
     assert_eq!(number(&lasting.finish(&cluster), "tasks_resumed"), stored);
+}
+
+/// A voter without cores and four workers, of which the first two are up.
+fn pool(scene: &Scene) -> StandIn<'_> {
+    scene.ledgerline("cluster anchor anchor").says(0, &[]);
+    let mut cluster = StandIn::founding(scene, 5, "--voters 1 --anchor anchor --notice 9999");
+    cluster.join_only(1);
+    cluster.machines[0].command.push("--cores=0".into());
+    cluster.machines[1..].iter_mut().for_each(|it| it.command.extend(["--cores=1".into(), "--no-vote".into()]));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    wait_for("the workers", || (cluster.count_machines("up") == 3).then_some(()));
+    cluster
+}
+
+/// Restores the voter, and has the other two workers take the place of the first two.
+fn restore_and_replace_the_workers(scene: &Scene, cluster: &mut StandIn) {
+    restore(scene, cluster, &[0]);
+    cluster.until_said(0, WAITS);
+    cluster.kill(&[0]);
+    cluster.machines[0].command.push("--trust-disk".into());
+    [0, 3, 4].into_iter().for_each(|machine| cluster.restart(machine));
+    wait_for("all machines", || (cluster.count_machines("up") == 5).then_some(()));
+    for machine in [1, 2] {
+        crate::notices::give_notice(cluster, &[machine]);
+        fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
+    }
+}
+
+#[test]
+fn a_notice_hands_on_the_results_of_a_run_that_the_registry_has_lost() {
+    let scene = Scene::new();
+    let mut cluster = pool(&scene);
+    back_up(&scene, &mut cluster, &[0]);
+    cluster.ask("ana", "submit --nodes 2 --wait ./program sum").says(0, &[]);
+    restore_and_replace_the_workers(&scene, &mut cluster);
+    scene.ledgerline("cluster salvage --out saved cluster/m0 cluster/m3 cluster/m4").says(0, &["saved/1"]);
+}
+
+#[test]
+fn a_notice_hands_on_the_save_of_a_run_that_was_queued_at_the_backup_and_still_is() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 400));
+    let mut cluster = pool(&scene);
+    scene.model("first", &list, 0, "");
+    scene.model("held", &list, 200, "");
+    // The second of these takes the cores that are added later.
+    for _ in 0..2 {
+        cluster.json("admin", "submit --priority high --nodes 2 --save-every never --stall-timeout 9999 ./first");
+    }
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./held");
+    crate::resume::until(&cluster, 1, |now| now.state == "running");
+    back_up(&scene, &mut cluster, &[0]);
+    ["cancel 2", "cancel 1"].iter().for_each(|line| _ = cluster.ask("admin", line).says(0, &[]));
+    crate::resume::until(&cluster, 3, |now| now.tasks_saved >= 200);
+    restore_and_replace_the_workers(&scene, &mut cluster);
+    ["cancel 2", "cancel 1"].iter().for_each(|line| _ = cluster.ask("admin", line));
+    fs::remove_dir(scene.path("held.d/brake")).unwrap();
+    cluster.ask("ana", "wait 3 --out out").right_on_any_nodes(&list);
+    cluster.ask("ana", "logs 3").says(0, &["tasks that the disks hold"]);
 }

@@ -113,3 +113,21 @@ fn a_notice_writes_no_export_again_that_the_store_has() {
     next.ask("ana", &format!("{submit} --out out ./frames")).complete();
     assert!(number(&next.json("ana", "ps 1 --json"), "tasks_resumed") >= saved);
 }
+
+#[test]
+#[ignore = "needs mount namespaces"]
+fn nothing_counts_as_stored_in_the_empty_folder_under_a_mount_point() {
+    let lasting = Lasting::new();
+    let mut cluster = StandIn::founded(&lasting.scene, 2, "--cores 2 --voters 1");
+    lasting.start(&cluster, "--nodes 2");
+    cluster.kill(&[0, 1]);
+    // A submission that was refused has left an empty store behind.
+    let hide = "mount -t tmpfs none store && mkdir store/ledgerline-store && exec \"$@\"";
+    for machine in 0..2 {
+        let hide = ["unshare", "--map-root-user", "--mount", "sh", "-c", hide, "sh"];
+        cluster.machines[machine].command.splice(..0, hide.map(String::from));
+        cluster.restart(machine);
+    }
+    until(&cluster, |run| run["state"] == "running");
+    cluster.ask("ana", "cancel 1").says(1, &["is not in its store", "check the mounts"]);
+}

@@ -25,9 +25,11 @@ pub(super) struct Away {
 }
 
 impl Live {
-    /// The runs that wait for a store, each with the reason.
-    pub(crate) fn awaiting_stores(&self) -> impl Iterator<Item = (RunId, &String)> {
-        self.stores.iter().filter_map(|(&id, keeper)| Some((id, &keeper.away.as_ref()?.why)))
+    /// The runs that wait for a store or for the anchor, each with the reason.
+    pub(crate) fn awaiting_stores(&self) -> impl Iterator<Item = (RunId, &str)> {
+        let set_down = self.set_down.iter().filter(|(_, held)| held.strong_count() > 0);
+        let away = self.stores.iter().filter_map(|(&id, keeper)| Some((id, &*keeper.away.as_ref()?.why)));
+        away.chain(set_down.map(|(&id, _)| (id, "it has stopped, and ends once the anchor is back")))
     }
 }
 

@@ -24,30 +24,36 @@ const HEAD_START: Duration = Duration::from_secs(2);
 
 impl Leader {
     /// Opens a store that a run has been granted, and which so has a claim in it. Without the mount, a folder of that name is
-    /// absent or empty.
+    /// absent or empty. So an empty one counts only if a second machine sees it, as at a submission.
     pub(super) async fn open_store(&self, id: RunId, place: &Place) -> Result<Outside> {
         if place.folder().is_none() {
             return Outside::open(place).await;
         }
         let own = Outside::open(place).shared();
-        let own_view = own.clone().then(has_objects).shared();
+        let own_view = own.clone().then(if_claimed).shared();
         if let Ok(Some(view)) = timeout(HEAD_START, own_view.clone()).await {
             return Ok(view);
         }
         let mut others = Vec::from_iter(self.live.lock().sessions().filter(|it| it.id != self.id).cloned());
         others.sort_by_key(|it| Reverse(it.may_have(id)));
-        let views = others.into_iter().take(ASKED).map(|machine| has_objects(Ok(through(machine, id, place))).boxed());
+        let views = others.into_iter().take(ASKED).map(|machine| if_claimed(Ok(through(machine, id, place))).boxed());
         let views = FuturesUnordered::from_iter(views.chain([own_view.boxed()]));
         match timeout(PATIENCE, views.filter_map(std::future::ready).next()).await {
             Ok(Some(view)) => Ok(view),
-            _ => own.await,
+            _ => {
+                let own = own.await?;
+                match self.confirm_store(&own, place).await {
+                    Err(Error::Refused(why)) => Err(Error::Failed(why)),
+                    confirmed => confirmed.map(|()| own),
+                }
+            }
         }
     }
 }
 
-async fn has_objects(view: Result<Outside>) -> Option<Outside> {
+async fn if_claimed(view: Result<Outside>) -> Option<Outside> {
     let view = view.ok()?;
-    (view.is_empty().await == Ok(false)).then_some(view)
+    (view.is_claimed().await == Ok(true)).then_some(view)
 }
 
 /// A place as `machine` sees it.
