@@ -1,7 +1,7 @@
 # An upload waited for one slow disk, or for the leader's mount
 
 **Found by** models testing copies and running a campaign. With one disk at 0.25 MB/s, no upload came in 80 s, and saves stopped for 60 s. On notice to all, nothing was stored, and over 300 saved tasks were lost.
-The leader's hanging mount was a lead from reading, which the test below confirmed.
+The leader's hanging mount was a lead from reading, which a model testing the core then showed: the next cluster had 150 of 6,979 saved tasks.
 
 **Cause.** Each part was copied on its owner's disk with no deadline, while commits were held. Another holder was asked only after an error. The leader waited 60 s for its own mount before it asked another machine.
 
