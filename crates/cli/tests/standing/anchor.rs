@@ -160,16 +160,17 @@ fn a_leader_that_alone_loses_the_anchors_mount_makes_way() {
 
 #[test]
 fn a_run_that_fails_while_the_anchor_is_away_has_its_save_handed_on() {
-    let (scene, list) = (Scene::new(), List::ring(4, 4096, 400));
+    let scene = Scene::new();
     scene.ledgerline("cluster anchor anchor").says(0, &[]);
     let mut cluster = StandIn::founding(&scene, 5, "--voters 1 --anchor anchor --notice 9999");
     cluster.join_only(1);
     (0..5).for_each(|at| cluster.machines[at].command.push(format!("--cores={}", u8::from(at > 0))));
     (0..3).for_each(|machine| cluster.restart(machine));
-    scene.model("held", &list, 40, "");
-    cluster.json("ana", "submit --nodes 2 --save-every 0.2 --time-limit 20 ./held");
-    let saved = crate::resume::until(&cluster, 1, |now| now.tasks_saved > 0).tasks_saved;
+    wait_for("the workers", || (cluster.count_machines("up") == 3).then_some(()));
+    let (list, status) = crate::resume::start(&scene, &cluster, "--nodes 2");
     fs::rename(scene.path("anchor"), scene.path("away")).unwrap();
+    fs::write(scene.path("broken"), "").unwrap();
+    crate::support::signal(status.nodes[1].pid(), libc::SIGKILL);
     [3, 4].into_iter().for_each(|machine| cluster.restart(machine));
     let is_idle = |it: &serde_json::Value| it["up"] == true && it["used"]["cores"] == 0;
     let machines = || cluster.json("admin", "cluster status --json")["machines"].take();
@@ -178,9 +179,11 @@ fn a_run_that_fails_while_the_anchor_is_away_has_its_save_handed_on() {
     });
     crate::notices::give_notice(&cluster, &[1, 2]);
     fs::rename(scene.path("away"), scene.path("anchor")).unwrap();
-    cluster.ask("ana", "wait 1").says(1, &["time"]);
-    fs::remove_dir(scene.path("held.d/brake")).unwrap();
-    assert!(cluster.ask("ana", "resume 1 --out out").right(&list).count("tasks_executed") <= list.tasks() - saved);
+    cluster.ask("ana", "wait 1").says(1, &["ledgerline resume 1"]);
+    fs::remove_file(scene.path("broken")).unwrap();
+    scene.release();
+    let ended = cluster.ask("ana", "resume 1 --out out").right(&list);
+    assert!(ended.count("tasks_executed") <= list.tasks() - status.tasks_saved);
 }
 
 #[test]
@@ -189,7 +192,7 @@ fn results_do_not_age_while_the_anchor_keeps_their_owner_out() {
     let cluster = anchored(&scene, 2);
     cluster.ask("ana", "submit --wait ./program sum").says(0, &[]);
     let left = || cluster.json("ana", "ps 1 --json")["kept_for_seconds"].as_f64().unwrap();
-    cluster.ask("admin", "cluster keep-results 60s").says(0, &[]);
+    cluster.ask("admin", "cluster keep-results 128s").says(0, &[]);
     let (before, began) = (left(), std::time::Instant::now());
     fs::rename(scene.path("anchor"), scene.path("away")).unwrap();
     let outage = std::time::Instant::now();
