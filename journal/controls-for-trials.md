@@ -19,8 +19,8 @@ A control runs only once a trial has found a difference, so a sound kernel pays 
 **Less to stand in for.** The overlays now reach as far round the working folder as one overlay can, and cover the home folder and `/dev/shm`. To cover folders on demand, as `verify` does, would need a second
 listener, and a process can have only one. A connection ends the trial, where it used to fail.
 
-**What is left.** A sound cache can still be blamed if its first task meets no obstacle and a later one meets a folder that is not covered. A kernel whose trial has no answer still passes in silence:
-one that needs another thread, parallel Numba, a server, or Landlock where there is none. To refuse those would fail correct programs, and a node has no way yet to send its user a note.
+**What is left.** A sound cache can still be blamed if its first task meets no obstacle and a later one meets a folder that is not covered. A kernel whose trial has no answer still passes:
+one that needs another thread, parallel Numba, a server, or Landlock where there is none. To refuse those would fail correct programs, so node 0 only says so in the log.
 `test_known_issue_a_kernel_that_leaves_state_passes_if_its_trial_has_no_answer` shows it.
 
 **Tests:** `python/tests/test_controls.py`.

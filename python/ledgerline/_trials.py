@@ -230,6 +230,8 @@ def try_changes(subject: Subject, args: tuple[Any, ...], is_kept: bool) -> None:
     if _is_shown(subject, args, state, usual, without, is_kept):
         raise Finding(f"{subject.name} depends on {_listed(changed)}. {OWN_SHARE}. Pass the value in a tile")
     for outer in changed:
+        if not (usual and without) or (_has_raised(usual) and not is_kept):
+            outer.variable.note_unchecked(subject.name)
         outer.variable.note_cleared(subject.name)
 
 

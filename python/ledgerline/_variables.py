@@ -52,6 +52,7 @@ class Variable:
         self.changed: Outer | None = None
         self._session = session
         self._groups = 0
+        self._unchecked: set[str] = set()
         self._large: tuple[Baseline, int] | None = None
 
     def names(self) -> "list[Variable]":
@@ -79,6 +80,15 @@ class Variable:
     def note_cleared(self, function: str) -> None:
         """The function ignores what tasks have changed in it."""
         self._session.note_variable(self.what, cleared=function)
+
+    def note_unchecked(self, function: str) -> None:
+        """No trial could tell whether the function ignores that."""
+        if function not in self._unchecked:
+            self._unchecked.add(function)
+            self._session.say(
+                f"note: {function} reads {self.shown}, which {self.changer} changes, and a trial could not tell "
+                "whether its results depend on that. If they may, check them with `verify --recompute`"
+            )
 
     def note_readers(self, last_reads: dict[str, int]) -> None:
         """The list has ended, and these functions read it until these times."""

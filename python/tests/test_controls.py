@@ -110,6 +110,11 @@ def test_known_issue_a_kernel_that_leaves_state_passes_if_its_trial_has_no_answe
     assert not scene.completes("--sequential", "--audit", 0, script), "known issue"
 
 
+def test_a_run_says_so_if_a_trial_has_no_answer(scene):
+    script = program(scene, WORK + SERVER + kernel(f"{ADDS_ONE}asked().put(it := threading.Event()), it.wait()"), STEPS)
+    assert scene.command("run", "--nodes", 1, "--out", "out", script).count("step reads `work`, which step") == 1
+
+
 def test_a_cached_clock_is_refused_in_a_kernel_that_keeps_a_log(scene):
     before = "@functools.cache\ndef began(): return time.time_ns() % 10**6"
     script = program(scene, before + kernel("open('log', 'a').write('.')\nh += began()"), STEPS)
@@ -214,11 +219,13 @@ def test_verify_reaches_the_reader_of_a_named_pipe(scene):
 
 
 @needs_root
-def test_verify_lets_a_program_write_a_file_of_the_users_other_group(scene):
+@pytest.mark.parametrize("number", [1000, 65534])
+def test_verify_lets_a_program_write_a_file_of_the_users_other_group(scene, number):
     script = program(scene, "open('log', 'a').write('.')")
     scene.run("--sequential", script)
     os.chown("log", 0, 100)
-    user = "unshare", "--map-user=1000", "--map-group=1000"
+    Path("log").chmod(0o666)
+    user = "unshare", f"--map-user={number}", f"--map-group={number}"
     subprocess.run([*user, COMMAND, "verify", "out", script], timeout=PATIENCE, check=True)
     assert Path("log").read_text() == "."
 

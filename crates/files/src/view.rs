@@ -17,6 +17,7 @@ use rustix::mount::{MountFlags, mount, mount_bind_recursive, mount_move};
 
 /// Holds the changes that are kept in memory. Every system has this folder, and no program needs it.
 const MEMORY: &str = "/proc/fs";
+const NO_GROUP: u32 = 65534;
 
 /// This process's view. All paths are absolute, and without links.
 pub struct PrivateView {
@@ -121,8 +122,11 @@ impl PrivateView {
     /// Lets a covered file be written that no overlay can copy, since its owner or its group is unknown here.
     pub fn replace_if_foreign(&mut self, file: &Path) -> io::Result<()> {
         let found = file.metadata()?;
-        let is_foreign = self.only_of.is_some_and(|ids| ids != (found.uid(), found.gid()));
-        if is_foreign && is_in_an_overlay(file) && !self.own.contains(file) {
+        // An unknown group shows as `nogroup`, which may be the user's. Then only a try can tell.
+        let is_refused =
+            || File::options().write(true).open(file).is_err_and(|it| it.raw_os_error() == Some(libc::EOVERFLOW));
+        let is_foreign = |ids| ids != (found.uid(), found.gid()) || found.gid() == NO_GROUP && is_refused();
+        if is_in_an_overlay(file) && !self.own.contains(file) && self.only_of.is_some_and(is_foreign) {
             let copy = self.changes.join(format!("file-{}", self.own.len()));
             copy_tree(file, &copy)?;
             mount_bind_recursive(&copy, file)?;

@@ -46,6 +46,13 @@ impl VariableLog {
         self.0.lock().node.variable(what).into_iter().flat_map(|variable| variable.digests.keys().copied()).collect()
     }
 
+    /// Adds a line to the run's log, if this is node 0. The others would mostly repeat it.
+    pub fn say(&self, line: String) {
+        if self.0.launch.node == 0 {
+            self.0.agent.report(Report::Note(line));
+        }
+    }
+
     /// Fails the run for good, as the audit does: tasks depend on more than their tiles.
     pub fn refuse(&self, error: String) -> ! {
         self.0.kernel_failed(Report::NotDeterministic(error))

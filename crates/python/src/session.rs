@@ -458,6 +458,11 @@ impl Session {
         }
     }
 
+    /// On node 0, adds a line to the run's log. Tasks may call it too.
+    fn say(&self, line: String) {
+        self.variable_log.inspect(|log| log.say(line));
+    }
+
     /// On a node, ends the process and fails the run for good. Tasks may call it too.
     fn refuse(&self, py: Python, error: String) {
         if let Some(log) = &self.variable_log {

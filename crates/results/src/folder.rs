@@ -387,6 +387,15 @@ impl Folder {
         let left_out =
             report.not_fetched.keys().filter(|_| earlier.checksums.get(TILES_FILE) != report.checksums.get(TILES_FILE));
         let mut names = report.checksums.keys().chain(left_out).map(String::as_str).chain([REPORT_FILE]);
+        // The same command would then read the result in its input's place, which only one who names a result expects.
+        let is_users_input = |name: &&str| {
+            self.begun().inputs.contains(*name)
+                && self.out.join(name).exists()
+                && !earlier.checksums.contains_key(*name)
+        };
+        if let Some(name) = names.clone().find(is_users_input) {
+            return Err(Error::Displaced(self.out.join(name)));
+        }
         names.try_for_each(|name| self.earlier.displace(name))
     }
 

@@ -223,6 +223,17 @@ fn earlier_results_that_have_no_checksums_are_not_deleted() {
 }
 
 #[test]
+fn no_result_takes_the_place_of_an_input_that_no_run_wrote() {
+    let run = Run::new();
+    run.publish(&[("b", 0, b"old")]).unwrap();
+    run.write("a", "mine");
+    let parts = [run.part(0, None, &[0], &[("a", 0, b"new")])];
+    let refusal = run.begin(&["a"]).assemble(&parts, &report(1, 1)).unwrap_err();
+    assert!(refusal.to_string().contains("a is an input"));
+    run.has(&[("a", "mine")]);
+}
+
+#[test]
 fn an_early_part_is_read_from_its_next_copy_if_the_first_has_gone() {
     let run = Run::new();
     let copies = vec![run.scratch.path().join("shed"), run.part(1, None, &[], &[("a", 0, b"early")])];
