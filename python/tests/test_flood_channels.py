@@ -130,6 +130,11 @@ def test_a_level_in_subgrid_cells_that_nodata_cuts_feeds_a_chute_its_critical_fl
     assert fed_by_a_level(*case) == pytest.approx(1, abs=0.05)
 
 
+@known_issue
+def test_known_issue_a_level_in_cells_of_8_pixels_feeds_a_diagonal_chute_too_little():
+    assert fed_by_a_level(41, 8) == pytest.approx(1, abs=0.05)
+
+
 @pytest.mark.parametrize("degrees", [8, 45, 118, 210])
 def test_a_level_at_a_slant_in_plain_cells_feeds_a_chute_its_critical_flow(degrees):
     assert fed_by_a_level(degrees, 1) == pytest.approx(1, abs=0.05)

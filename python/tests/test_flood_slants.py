@@ -61,6 +61,15 @@ def test_an_inflow_enters_a_chute_at_its_speed_at_any_angle(degrees):
     assert entering(degrees) == pytest.approx([1, 1], abs=0.05)
 
 
+@pytest.mark.parametrize("degrees", [20, 45, 60])
+def test_an_inflow_drives_no_jet_into_a_pool_that_has_drowned_its_chute(degrees):
+    along, aside, line = straight(60, degrees, 5)
+    ground, level = 50 - 0.01 * along + 10 * (aside > 5), {"edge": "east", "level_m": 53}
+    keys = {"inflow": [{"line": line, "m3_s": 10}], "level": [level], "initial_level_m": 53, "maxima_from_s": 250}
+    maps = on_array(ground, 1, 300, manning=0.015, **keys).maps
+    assert np.nanmax(maps["max_speed"][along < 30]) < 3 * 10 / 30
+
+
 @pytest.mark.parametrize("turns", range(4))
 def test_an_inflow_line_across_a_fast_rivers_valley_leaves_its_plain_dry(turns):
     x, y = centres(64, 64, 4)

@@ -75,4 +75,4 @@ No case has over 1.01. The rows on the edge were solved on a chute of their own,
 
 ## Tests
 
-The two that end in `feeds_a_chute_its_critical_flow`, which were known issues, and `a_chute_that_is_fed_at_a_slant` for the GPU.
+The two that end in `feeds_a_chute_its_critical_flow`, which were known issues, and `a_chute_that_is_fed_at_a_slant` for the GPU. `test_known_issue_a_level_in_cells_of_8_pixels_feeds_a_diagonal_chute_too_little` has what is left.

@@ -17,4 +17,8 @@ The first row is of a longer run. Two guesses were wrong. I thought that an inle
 And I applied the third rule on any ground. On a plane that falls diagonally, the slope along the grid gives too much speed, and a known answer was 4% off. So it holds only in a valley with two banks.
 A slow river still gets no more speed than the water ahead has, or it would drive a jet into a pond.
 
-**The tests** are `test_an_inflow_enters_a_chute_at_its_speed_at_any_angle`, and `a_chute_that_is_fed_at_a_slant` for the GPU.
+I first gave slow water the slant too. Behind a dike, where the valley's steep land further on passed for its slope, that stirred a pool of 0.4 m/s up to 5. So only supercritical water takes it, and the first 16 cells must fall too.
+
+The first cells at the inlet's two ends can still be up to 1.9 m deep at 20°.
+
+**The tests** are `test_an_inflow_enters_a_chute_at_its_speed_at_any_angle`, `test_an_inflow_drives_no_jet_into_a_pool_that_has_drowned_its_chute`, and `a_chute_that_is_fed_at_a_slant` for the GPU.

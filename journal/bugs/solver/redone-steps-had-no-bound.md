@@ -15,6 +15,8 @@
 
 Only the last changes results. A plan may not depend on the restart point or on the run's length, so that rule counts what the nearest copy would have cost. It is in the clock's memory, and so in a kept state.
 
+A channel whose surges fall over a cliff every 60, 100, 150, 300 and 600 s redid 104%, 28%, 34%, 15% and 10% of its steps. It now redoes 9 to 11% in each case, and keeps at most 2% more.
+
 The bound is not proved to be exactly a seventh. A late first surprise may take a ninth, and dense breaks afterwards add up to a seventh of their own stretch. The plan still doesn't foresee a sewer's surge.
 
 **The cost.** A storm with a sewer or a pump now holds a copy of 28 bytes a cell, as a river does.

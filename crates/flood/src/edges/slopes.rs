@@ -128,7 +128,9 @@ impl Entry {
     pub fn measure(beds: &Cells<'_>, cell_m: f64, foot: Cell, onward: Point) -> Result<Option<Self>> {
         let [floors_m, middles, _, banked] = sections(beds, foot, -onward, AIMING_SECTIONS)?;
         let downstream = (onward - median_rise(&middles) * onward.perp()).normalize();
-        let slope = -median_rise(&floors_m) / cell_m * downstream.dot(onward);
+        // A pool is no torrent, whatever lies beyond it.
+        let rise_m = median_rise(&floors_m).max(median_rise(&floors_m[..FITTED_CELLS.min(floors_m.len())]));
+        let slope = -rise_m / cell_m * downstream.dot(onward);
         Ok((mean(&banked) > 0.5).then_some(Self { slope, downstream }))
     }
 }

@@ -41,8 +41,8 @@ pub fn ways_out(row: usize, col: usize, rows: &Range<usize>) -> impl Iterator<It
 
 /// Gives the faces of inflows on the outline their river's velocity, in some patches whose cells are in some `lines`.
 ///
-/// The face ahead of an inlet gains what that has beyond it. One along the edge takes the river's slant, however fast, unless its water is
-/// pushed the other way.
+/// The face ahead of an inlet gains what that has beyond it. One along the edge takes the river's slant, unless its water is pushed the
+/// other way. Slow water turns by itself, and a speed that it got for nothing would stir it.
 pub fn enter(boundary: &Boundary, (rows, lines): (&Rows<'_>, Range<usize>), staged: &mut [Staged<'_>]) {
     let inlets =
         |lines: Range<usize>| lines.flat_map(|line| boundary.inflows.row(line).iter().map(move |fed| (line, fed)));
@@ -61,8 +61,9 @@ pub fn enter(boundary: &Boundary, (rows, lines): (&Rows<'_>, Range<usize>), stag
     for (line, &Fed { col, inlet, .. }) in inlets(lines) {
         let Some(((layer, slant), patch)) = inlet.slant.zip(find(staged, col)) else { continue };
         let (faces, place) = (&mut staged[patch].layers[layer], sheet::place(line, col));
-        let turned = faces.across.0[place] * slant;
-        if turned * faces.velocity.0[place] > 0.0 {
+        let (across, turned) = (faces.across.0[place], faces.across.0[place] * slant);
+        let is_supercritical = across * across + turned * turned > faces.depth.0[place] * GRAVITY as f32;
+        if is_supercritical && turned * faces.velocity.0[place] > 0.0 {
             (faces.velocity.0[place], faces.most2.0[place]) = (turned, f32::INFINITY);
         }
     }

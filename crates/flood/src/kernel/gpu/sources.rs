@@ -165,7 +165,8 @@ impl Beside {
             let [east, south] = IS_SLANTED.map(|flag| when(source.has(flag)).select(slant, 0.0));
             across * east.and(south)
         });
-        let is_turned = (turned * velocity).over(0.0);
+        let is_supercritical = (across * across + turned * turned).over(faces.depth * GRAVITY as f32);
+        let is_turned = is_supercritical & (turned * velocity).over(0.0);
         Driven {
             velocity: is_turned.select(turned, velocity),
             most2: is_turned.select(f32::INFINITY, faces.most2),
