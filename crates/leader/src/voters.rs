@@ -213,14 +213,6 @@ mod tests {
         assert_eq!(choose(&[Going, Going, Going, Going, Sitting], 5), None);
     }
 
-    /// Five voters that are shut down one after another are three in the end, and need all three after the reboot.
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_an_orderly_shutdown_keeps_five_voters() {
-        let voters = choose(&[Going, Sitting, Sitting, Sitting, Sitting], 5).map_or(5, |voters| voters.len());
-        assert_eq!(voters, 5, "known issue: a notice lowers the number of voters");
-    }
-
     #[test]
     fn a_founder_keeps_its_vote_between_enrolling_and_connecting() {
         let minute = Duration::from_secs(60);

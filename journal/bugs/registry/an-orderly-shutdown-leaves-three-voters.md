@@ -14,4 +14,4 @@
 
 No work is lost. The waiting agents name the missing one, and `--trust-disk` ends the wait.
 
-**Test.** `known_issue_an_orderly_shutdown_keeps_five_voters`.
+**Test.** `an_orderly_shutdown_leaves_four_of_five_waiting.py`, which is expected to fail.

@@ -13,4 +13,4 @@ A repair without a record was weighed. The search with a lost record is well tes
 
 **Left.** While it waits for such a machine, or if it was cancelled at the backup, a notice still takes its saves. A drain waits, until the run has been resumed or removed.
 
-**Test.** `a_notice_hands_on_the_save_of_a_run_that_was_queued_at_the_backup_and_still_is`.
+**Test.** `a_notice_hands_on_the_save_of_a_run_that_was_queued_at_the_backup_and_still_is`. `known_issue_a_notice_hands_on_the_save_of_a_run_that_was_cancelled_at_the_backup` shows what is left.

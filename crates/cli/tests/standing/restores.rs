@@ -198,3 +198,23 @@ fn a_notice_hands_on_the_save_of_a_run_that_was_queued_at_the_backup_and_still_i
     cluster.ask("ana", "wait 3 --out out").right_on_any_nodes(&list);
     cluster.ask("ana", "logs 3").says(0, &["tasks that the disks hold"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_notice_hands_on_the_save_of_a_run_that_was_cancelled_at_the_backup() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 400));
+    let mut cluster = pool(&scene);
+    scene.model("first", &list, 0, "");
+    scene.model("held", &list, 200, "");
+    cluster.json("admin", "submit --priority high --nodes 2 --save-every never ./first");
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./held");
+    ["cancel 2", "cancel 1"].iter().for_each(|line| _ = cluster.ask("admin", line).says(0, &[]));
+    back_up(&scene, &mut cluster, &[0]);
+    cluster.ask("ana", "resume 2").says(0, &[]);
+    crate::resume::until(&cluster, 2, |now| now.tasks_saved >= 200);
+    restore_and_replace_the_workers(&scene, &mut cluster);
+    ["m1", "m2"].iter().for_each(|name| _ = cluster.ask("admin", &format!("cluster leave {name}")).says(0, &[]));
+    fs::remove_dir(scene.path("held.d/brake")).unwrap();
+    let said = cluster.ask("ana", "resume 2 --out out").output;
+    assert!(said.contains("tasks that the disks hold"), "known issue: the run starts from the top");
+}
