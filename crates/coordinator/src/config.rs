@@ -52,6 +52,8 @@ pub struct Config {
     pub copies_inputs: bool,
     /// Whether those include data that can change what a node sends, and not its walk. The loss of a machine is then a roll-back.
     pub has_inputs: bool,
+    /// Whether the program is the user's, and so may write files of its own.
+    pub may_write_files: bool,
     /// That of the run's work, if its record names none.
     pub edition: Edition,
     /// Fresh random bits, different for every coordinator. Epochs are drawn from them.
@@ -79,6 +81,7 @@ impl Config {
             restart_limit: 9,
             copies_inputs: false,
             has_inputs: false,
+            may_write_files: false,
             edition: Edition::CURRENT,
             seed,
             rules: Rules::ALL,

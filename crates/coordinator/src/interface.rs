@@ -174,6 +174,8 @@ pub enum Action {
         borrowed_workers: u32,
         /// The run's.
         edition: Edition,
+        /// Whether it will only hold copies, and so has no need of the program.
+        only_keeps: bool,
     },
     /// Kill this process, if it is alive.
     Kill(MachineId, Instance),

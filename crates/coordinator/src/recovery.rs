@@ -120,8 +120,9 @@ impl Recovery {
             for &node in &nodes {
                 run.nodes.edit(node, |state| state.phase = Phase::Launching);
                 let borrowed_workers = spare / nodes.len() as u32;
-                let (instance, edition) = (run.instance(node), run.edition());
-                run.outbox.push(Action::Spawn { machine, instance, borrowed_workers, edition });
+                // A new layout restarts every process.
+                let (instance, edition, only_keeps) = (run.instance(node), run.edition(), !run.is_in_layout(node));
+                run.outbox.push(Action::Spawn { machine, instance, borrowed_workers, edition, only_keeps });
             }
         }
     }

@@ -129,7 +129,8 @@ impl Understudies {
         let mut with_nodes = run.hosts.late.iter().copied().filter(|&machine| !run.hosts[machine].nodes.is_empty());
         let (Some(late), None) = (with_nodes.next(), with_nodes.next()) else { return };
         let is_spared = self.spared_until.get(&late).is_some_and(|&until| run.now() < until);
-        if !is_spared && !is_shifting && would_replay(run) && is_held_up(run, late) {
+        // One that is dismissed may leave a file half written, and nobody would run that task again.
+        if !run.config.may_write_files && !is_spared && !is_shifting && would_replay(run) && is_held_up(run, late) {
             self.cast = Cast::spawn(run, late);
         }
     }
@@ -168,7 +169,7 @@ impl Cast {
                 assignment.last_understudy = assignment.next_incarnation();
                 let instance = Instance { incarnation: assignment.last_understudy, ..run.instance(node) };
                 run.record.left_folders.insert((node, machine));
-                run.outbox.push(Action::Spawn { machine, instance, borrowed_workers, edition: run.edition() });
+                run.outbox.push(Action::Spawn { machine, instance, borrowed_workers, edition: run.edition(), only_keeps: false });
                 members.push(Understudy { instance, machine, process: None, reports: Vec::new() });
             }
         }

@@ -38,8 +38,8 @@ pub enum Step {
 impl From<Action> for Step {
     fn from(action: Action) -> Self {
         match action {
-            Action::Spawn { machine, instance, borrowed_workers, edition } => {
-                Step::To(machine, Command::Spawn { instance, borrowed_workers, edition })
+            Action::Spawn { machine, instance, borrowed_workers, edition, only_keeps } => {
+                Step::To(machine, Command::Spawn { instance, borrowed_workers, edition, only_keeps })
             }
             Action::Kill(machine, instance) => Step::To(machine, Command::Kill(instance)),
             Action::Discard(machine, node) => Step::To(machine, Command::Discard(node)),

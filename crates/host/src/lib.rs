@@ -52,6 +52,8 @@ pub use supervisor::{Supervised, supervise};
 pub struct Setup {
     /// The program.
     pub exec: Exec,
+    /// What a process that only holds copies runs in its place. The program could write its own files as it starts.
+    pub keeper: Option<Exec>,
     /// The files that must not change while it runs.
     pub pins: Vec<Pin>,
     /// Checks the bytes of this machine's own copies of files, and of inputs in memory, if it has any.
@@ -133,6 +135,9 @@ pub enum Command {
         borrowed_workers: u32,
         /// The run's.
         edition: Edition,
+        /// Whether it will only hold copies.
+        #[serde(default, with = "ledgerline_core::protocol::NewField::<12>")]
+        only_keeps: bool,
     },
     /// End this instance, if it still runs.
     Kill(Instance),
@@ -254,7 +259,9 @@ impl HostedNodes {
     /// Starts to carry out a command, without waiting for it.
     pub fn obey(&mut self, command: &Command) {
         match *command {
-            Command::Spawn { instance, borrowed_workers, edition } => self.spawn(instance, borrowed_workers, edition),
+            Command::Spawn { instance, borrowed_workers, edition, only_keeps } => {
+ self.spawn(instance, borrowed_workers, edition, only_keeps)
+}
             Command::Kill(instance) => {
                 self.folders.get_mut(&instance.node).and_then(|used| used.alive.take_if(|it| it.instance == instance));
             }
@@ -274,7 +281,7 @@ impl HostedNodes {
         }
     }
 
-    fn spawn(&mut self, instance: Instance, borrowed_workers: u32, edition: Edition) {
+    fn spawn(&mut self, instance: Instance, borrowed_workers: u32, edition: Edition, only_keeps: bool) {
         let (orders, queued) = mpsc::unbounded_channel();
         let (kill, mut killed) = oneshot::channel();
         let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
@@ -300,6 +307,7 @@ impl HostedNodes {
                         instance,
                         borrowed_workers,
                         edition,
+                        only_keeps,
                         protocol,
                         dir,
                         sink,

@@ -49,6 +49,7 @@ pub(super) struct Node {
     pub instance: Instance,
     pub borrowed_workers: u32,
     pub edition: Edition,
+    pub only_keeps: bool,
     pub protocol: frame::Protocol,
     pub dir: PathBuf,
     pub sink: Sink,
@@ -110,9 +111,10 @@ impl Node {
         // Every node runs the same program and prints the same things, so only node 0's output is shown.
         let (shown, stdout) = (self.instance.node == 0).then(output_pipe).transpose()?.unzip();
         let stdio = [stdout.map_or_else(|| stderr.try_clone(), Ok)?.into(), stderr.into()];
-        let watch = self.setup.watch.as_ref().map(Watch::socket).transpose()?.flatten();
+        let keeper = self.setup.keeper.as_ref().filter(|_| self.only_keeps);
+        let watch = self.setup.watch.as_ref().filter(|_| keeper.is_none()).map(Watch::socket).transpose()?.flatten();
         let descriptors = Descriptors { control: theirs.into(), listener, lock: lock.into(), watch };
-        let mut exec = self.setup.exec.clone();
+        let mut exec = keeper.unwrap_or(&self.setup.exec).clone();
         exec.env.extend([(NODE_ENV.into(), "1".into()), (EDITION_ENV.into(), self.edition.0.to_string().into())]);
         let process = Supervised::start_with(&self.machine, exec, stdio, Some(descriptors)).await;
         let process = process.map_err(about(self.setup.exec.program.as_ref()))?;

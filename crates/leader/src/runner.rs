@@ -121,6 +121,7 @@ pub fn launch(
     config.edition = run.edition();
     config.machines = machines_needed(registry, run.copies(), repairs);
     (config.copies_inputs, config.has_inputs) = (!repairs, spec.package.has_inputs());
+    config.may_write_files = !["tasks", "flood"].into_iter().any(|it| spec.package.is_built_in(it));
     let mut coordinator = match record.cloned().map(|it| it.with_outputs(&spec.package.folders.written)) {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),

@@ -149,6 +149,7 @@ impl Launcher {
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
+            keeper: None,
             reread: Some(ledgerline_host::reread(&request.pins, || Ok(()))),
             watch: request.watch,
             services: Default::default(),

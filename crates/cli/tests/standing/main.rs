@@ -20,6 +20,7 @@ mod network;
 mod no_room;
 mod notices;
 mod only;
+mod own_files;
 mod own_folder;
 mod ports;
 mod printed;
