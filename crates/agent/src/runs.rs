@@ -549,6 +549,7 @@ impl Runs {
                 let (staging, unshown) = Default::default();
                 Ok(Setup {
                     exec,
+                    keeper: Some(copier()),
                     pins,
                     reread,
                     watch,
@@ -592,7 +593,7 @@ fn folders_in(dir: &Path) -> Presence {
     Presence { saves: folders.iter().flat_map(saves_of).collect(), folders, ..Presence::default() }
 }
 
-/// What copies a stopped run's save: this agent's own executable. So a repair needs nothing of the run's program,
+/// What copies a stopped run's save, and what a keeper runs: this agent's own executable. So a repair needs nothing of the run's program,
 /// which may be the very thing that no longer starts.
 fn copier() -> Exec {
     Exec::of(std::process::Command::new(format!("/proc/{}/exe", std::process::id())).arg("copy-saves"))

@@ -169,7 +169,13 @@ impl Cast {
                 assignment.last_understudy = assignment.next_incarnation();
                 let instance = Instance { incarnation: assignment.last_understudy, ..run.instance(node) };
                 run.record.left_folders.insert((node, machine));
-                run.outbox.push(Action::Spawn { machine, instance, borrowed_workers, edition: run.edition(), only_keeps: false });
+                run.outbox.push(Action::Spawn {
+                    machine,
+                    instance,
+                    borrowed_workers,
+                    edition: run.edition(),
+                    only_keeps: false,
+                });
                 members.push(Understudy { instance, machine, process: None, reports: Vec::new() });
             }
         }

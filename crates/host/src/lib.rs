@@ -260,8 +260,8 @@ impl HostedNodes {
     pub fn obey(&mut self, command: &Command) {
         match *command {
             Command::Spawn { instance, borrowed_workers, edition, only_keeps } => {
- self.spawn(instance, borrowed_workers, edition, only_keeps)
-}
+                self.spawn(instance, borrowed_workers, edition, only_keeps)
+            }
             Command::Kill(instance) => {
                 self.folders.get_mut(&instance.node).and_then(|used| used.alive.take_if(|it| it.instance == instance));
             }

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::resume::until;
 use crate::stand_in::StandIn;
-use crate::support::{List, Scene, signal};
+use crate::support::{List, Scene, signal, wait_for};
 
 /// Submits a braked program that notes each of its starts.
 fn submit(scene: &Scene, cluster: &StandIn, nodes: usize) {
@@ -35,7 +35,6 @@ fn a_program_gets_no_understudies() {
     let late = &cluster.machines[(cluster.leader() + 1) % 3];
     let nodes = before.nodes.iter().filter(|node| node.machine.as_ref() == Some(&late.name));
     nodes.filter_map(|node| node.pid).chain([late.pid]).for_each(|pid| signal(pid, libc::SIGSTOP));
-    until(&cluster, 1, |now| now.recoveries > 0);
-    let log = cluster.ask("ana", "logs 1").output;
-    assert!(log.contains("is lost") && !log.contains("understudies"), "{log}");
+    let log = wait_for("the loss", || Some(cluster.ask("ana", "logs 1").output).filter(|it| it.contains("is lost")));
+    assert!(!log.contains("understudies"), "{log}");
 }

@@ -270,7 +270,10 @@ fn has_all_it_had(scene: &Scene, cluster: &mut StandIn) {
             wait_for("the cancelled run's save to be read", || Some(cluster.json("ana", "ps --json")).filter(is_read));
         assert_eq!(runs.as_array().unwrap().len(), before.len());
         for (ended, now) in before[..3].iter().zip(runs.as_array().unwrap()) {
-            ended.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&now[key], value, "{key}"));
+            // Those are measured anew, and are no part of what was stored.
+            let stored =
+                ended.as_object().unwrap().iter().filter(|it| !["disk_bytes", "memory_bytes"].contains(&&**it.0));
+            stored.for_each(|(key, value)| assert_eq!(&now[key], value, "{key}"));
         }
         assert!(runs[3]["tasks_saved"].as_u64() >= before[3]["tasks_saved"].as_u64(), "it went on from its save");
         assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
