@@ -8,13 +8,12 @@ import tempfile
 import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import cached_property
 from pathlib import Path
-from typing import Any, Generic, NamedTuple, TypeVar, Unpack, cast, overload
+from typing import Any, ClassVar, Generic, NamedTuple, TypeVar, Unpack, cast, overload
 
 from . import _command, _notebook
 from ._command import Options, StrPath
-from ._files import FilesOnDisk, InFolder
+from ._files import FilesOnDisk, InFolder, read_once
 from ._flood_result import LazyResult, Result, checked
 from ._native import Client, Error, NoAnswer
 from ._results import Results
@@ -86,24 +85,29 @@ class Cluster:
         exception that leaves it in doubt whether the run is queued has a `token`, with which to repeat the call.
         """
         token = os.urandom(16).hex() if token is None else token
-        with contextlib.ExitStack() as stack:
-            explain: Callable[[str], str] = str
-            if isinstance(job, Mapping):
-                document = Document(job)
-                job = stack.enter_context(document.in_working_folder())
-                explain, options["name"] = document.explanation(), options.get("name") or "flood"
-            program = [_command.word(word) for word in (job, *arguments)]
-            program = ["flood", *program] if program[0].endswith(".toml") else program
-            words = [*_command.words({**options, "token": token}), "--", *program]
-            command = _command_for(program)
-            try:
-                return Run(self, self._client.submit(_tell, words, command), explain)
-            except (ValueError, TypeError) as refusal:
-                raise type(refusal)(explain(str(refusal))) from None
-            except BaseException as doubt:
+        explain: Callable[[str], str] = str
+        may_be_queued = False
+        try:
+            with contextlib.ExitStack() as stack:
+                if isinstance(job, Mapping):
+                    document = Document(job)
+                    job = stack.enter_context(document.in_working_folder())
+                    explain, options["name"] = document.explanation(), options.get("name") or "flood"
+                program = [_command.word(word) for word in (job, *arguments)]
+                program = ["flood", *program] if program[0].endswith(".toml") else program
+                words = [*_command.words({**options, "token": token}), "--", *program]
+                command, may_be_queued = _command_for(program), True
+                try:
+                    number = self._client.submit(_tell, words, command)
+                except (ValueError, TypeError) as refusal:
+                    may_be_queued = False
+                    raise type(refusal)(explain(str(refusal))) from None
+            return Run(self, number, explain)
+        except BaseException as doubt:
+            if may_be_queued or not isinstance(doubt, Exception):
                 doubt.token = token  # type: ignore[attr-defined]
                 doubt.add_note(f"The run may be queued. To submit it at most once, repeat the call with {token=}")
-                raise
+            raise
 
     def run(self, number: int) -> "Run[Any]":
         """The run with this number, whoever submitted it and however."""
@@ -203,9 +207,9 @@ class Run(Generic[_R]):
         """Stops the run, unless it has ended. Its saves stay."""
         self._client.cancel(_tell, self.number)
 
-    def resume(self, *, nodes: int | None = None, output: Sequence[StrPath] = ()) -> None:
+    def resume(self, *, nodes: int | None = None, output: StrPath | Sequence[StrPath] = ()) -> None:
         """Queues a failed or cancelled run again, to go on from its last save. The options are the command's."""
-        outputs = [output] if isinstance(output, str) else [*output]
+        outputs = [output] if isinstance(output, str | os.PathLike) else [*output]
         self._client.resume(_tell, self.number, nodes, outputs, _command_for(self.status()["command"]))
 
     def remove(self, *, force: bool = False) -> None:
@@ -261,12 +265,16 @@ class Run(Generic[_R]):
 class _OnCluster:
     """A complete run's files. Those that are used are copied to a temporary folder, which goes with this object."""
 
+    not_fetched = ()
+    # Zarr reads a store that is gone as nodata. So those whose paths are known stay until the process ends.
+    _kept: ClassVar[set["_OnCluster"]] = set()
+
     def __init__(self, client: Client, number: int) -> None:
         self._client, self._number, self._list = client, number, client.files(_tell, number)
         self.names, self.folder = self._list.names(), Path(tempfile.mkdtemp(prefix="ledgerline-results-"))
         weakref.finalize(self, _remove_unless_forked, self.folder, os.getpid())
 
-    @cached_property
+    @read_once
     def report(self) -> dict[str, Any]:
         return dict(json.loads(self._client.report(_tell, self._number)))
 
@@ -274,6 +282,9 @@ class _OnCluster:
         if missing := [name for name in names if not (self.folder / name).exists()]:
             self._client.copy(_tell, self._list, missing, self.folder)
         return [self.folder / name for name in names]
+
+    def keep(self) -> None:
+        self._kept.add(self)
 
     def read(self, names: Sequence[str]) -> list[bytes]:
         return [path.read_bytes() for path in self.paths(names)]

@@ -5,13 +5,12 @@ import dataclasses
 import io
 import json
 from collections.abc import Callable, Collection, Iterator, Mapping
-from functools import cached_property
 from typing import Any, Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ._files import Files
+from ._files import Files, InMemory, listed, read_once
 from ._kept import State
 from ._native import Error, read_map
 
@@ -57,16 +56,16 @@ class Result:
 
 
 class FailedInPart(Error):
-    """Some of an ensemble's members have failed."""
+    """Some of an ensemble's members have failed, or a program has lost some of its results."""
 
     __module__ = "ledgerline.flood"
 
-    result: Result
-    """The results of the others."""
+    result: Any
+    """What the call would have returned: the results of the others."""
 
 
-def checked(result: Result, error: str | None) -> Result:
-    """Raises the `error` of an ensemble that has failed in part."""
+def checked(result: _T, error: str | None) -> _T:
+    """Raises the `error` of a run that has failed in part."""
     if error is not None:
         failure = FailedInPart(error)
         failure.result = result
@@ -75,10 +74,10 @@ def checked(result: Result, error: str | None) -> Result:
 
 
 class _OnDemand(Mapping[str, _T], Generic[_T]):
-    """Makes each value when it is first asked for."""
+    """Makes each value from its files when it is first asked for. It lists those that were fetched."""
 
-    def __init__(self, keys: Collection[str], make: Callable[[str], _T]) -> None:
-        self._keys, self._make = dict.fromkeys(keys), make
+    def __init__(self, keys: Mapping[str, Collection[str]], files: Files, make: Callable[[str], _T]) -> None:
+        self._keys, self._files, self._make = keys, files, make
         self._made: dict[str, _T] = {}
 
     def __getitem__(self, key: str) -> _T:
@@ -92,13 +91,13 @@ class _OnDemand(Mapping[str, _T], Generic[_T]):
         return key in self._keys
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._keys)
+        return iter(listed(self._keys, self._files))
 
     def __len__(self) -> int:
-        return len(self._keys)
+        return len(listed(self._keys, self._files))
 
     def __repr__(self) -> str:
-        return f"<read on demand: {', '.join(self)}>"
+        return f"<read on demand: {', '.join(self._keys)}>"
 
 
 class _Folder:
@@ -108,8 +107,15 @@ class _Folder:
         self.files, self.path, self.names = files, path, names
         self.transform: tuple[float, ...] = ()
 
-    def stems(self, ending: str) -> list[str]:
-        return [name.removesuffix(ending) for name in self.names if name.endswith(ending) and "/" not in name]
+    def stems(self, ending: str) -> dict[str, list[str]]:
+        own = (name for name in self.names if name.endswith(ending) and "/" not in name)
+        return {name.removesuffix(ending): [self.path + name] for name in own}
+
+    def files_of_the_run(self) -> list[str]:
+        return [self.path + name for name in self.names]
+
+    def fetched(self) -> list[str]:
+        return [name for name in self.files_of_the_run() if name not in self.files.not_fetched]
 
     def read(self, name: str) -> bytes:
         return self.files.read([self.path + name])[0] if name in self.names else b""
@@ -150,42 +156,60 @@ class LazyResult(Result):
     def __init__(self, files: Files | _Folder, explain: Callable[[str], str] = str) -> None:
         self._folder = files if isinstance(files, _Folder) else _Folder(files, "", dict.fromkeys(files.names))
         self._explain = explain
-        self.maps = _OnDemand(self._folder.stems(".tif"), self._folder.map)
-        self.readings = _OnDemand(self._folder.stems(".csv"), self._folder.table)
-        self.members = {name: LazyResult(folder) for name, folder in self._folder.members().items()}
+        folder, members = self._folder, self._folder.members()
+        self.maps = _OnDemand(folder.stems(".tif"), folder.files, folder.map)
+        self.readings = _OnDemand(folder.stems(".csv"), folder.files, folder.table)
+        inside = {name: it.files_of_the_run() for name, it in members.items()}
+        self.members = _OnDemand(inside, folder.files, lambda name: LazyResult(members[name]))
 
-    @cached_property
-    def transform(self) -> tuple[float, ...]:  # type: ignore[override]
+    @read_once
+    def transform(self) -> tuple[float, ...]:
         if not self._folder.transform:
             next(iter(self.maps.values()), None)
         return self._folder.transform
 
-    @cached_property
-    def volume(self) -> dict[str, Any]:  # type: ignore[override]
+    @read_once
+    def volume(self) -> dict[str, Any]:
         return dict(json.loads(self._folder.read("volume.json") or "{}"))
 
-    @cached_property
-    def boundaries(self) -> dict[str, Any]:  # type: ignore[override]
+    @read_once
+    def boundaries(self) -> dict[str, Any]:
         return dict(json.loads(self._folder.read("boundaries.geojson") or "{}"))
 
-    @cached_property
-    def notes(self) -> list[str]:  # type: ignore[override]
+    @read_once
+    def notes(self) -> list[str]:
         return [] if self._folder.path else [*map(self._explain, self._folder.files.report.get("notes", []))]
 
-    @cached_property
-    def report(self) -> dict[str, Any]:  # type: ignore[override]
+    @read_once
+    def report(self) -> dict[str, Any]:
         return {} if self._folder.path else {key: it for key, it in self._folder.files.report.items() if key != "notes"}
 
-    @cached_property
-    def state(self) -> State | None:  # type: ignore[override]
+    @read_once
+    def state(self) -> State | None:
         return State._among(self._folder.files, self._folder.path, self._folder.names)
 
-    @cached_property
-    def picture(self) -> bytes | None:  # type: ignore[override]
+    @read_once
+    def picture(self) -> bytes | None:
         return self._folder.read("max_depth.png") or None
 
+    def _is_partial(self) -> bool:
+        return len(self._folder.fetched()) < len(self._folder.names)
+
+    def __repr__(self) -> str:
+        if not self._is_partial():
+            return super().__repr__()
+        return f"Result(fetched={self._folder.fetched()})"
+
+    def _repr_png_(self) -> bytes | None:
+        return None if f"{self._folder.path}max_depth.png" in self._folder.files.not_fetched else self.picture
+
     def __reduce__(self) -> tuple[Any, ...]:
-        return Result, self._fields()
+        if not self._is_partial():
+            return Result, self._fields()
+        # The copy must know what it lacks.
+        folder, files, names = self._folder, self._folder.files, self._folder.fetched()
+        copy = InMemory(dict(zip(names, files.read(names), strict=True)), files.report, files.not_fetched)
+        return LazyResult, (_Folder(copy, folder.path, folder.names), self._explain)
 
     def whole(self) -> Result:
         """One that has read everything."""

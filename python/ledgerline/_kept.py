@@ -1,14 +1,16 @@
 """The state that one flood keeps and another continues from."""
 
 import json
+import zlib
 from collections.abc import Collection, Mapping
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from . import _labels
 from ._files import Files
-from ._native import MemoryInput, read_map
+from ._native import Error, MemoryInput, read_map
 
 _INDEX, _DEPTH, _LEVEL = "state/state.json", "state/end/depth.tif", "max_level.tif"
 _CORRECTED = "end/corrected_depth.array"
@@ -32,7 +34,9 @@ class State:
             owner = "" if "" in owners else name.partition("/")[0] + "/"
             return owner in owners and (name.startswith(f"{owner}state/") or name == owner + _LEVEL)
 
-        kept = [name for name in names if is_kept(name)]
+        # Only a run that maps the highest levels needs the earlier ones, and it asks for them.
+        spared = {name for name in names if name.endswith(_LEVEL) and "state/" not in name}
+        kept = [it for it in names if is_kept(it) and not (it in spared and folder + it in files.not_fetched)]
         return cls(dict(zip(kept, files.read([folder + name for name in kept]), strict=True))) if kept else None
 
     @property
@@ -51,7 +55,11 @@ class State:
 
         Velocities, maxima, readings and the soil carry over. The water that is added or taken counts in `initial_m3`.
         """
-        own, new = self.depth, np.ma.filled(np.ma.asarray(depth, np.float32), np.nan)
+        (mapped, transform), what = self._map(), "the array of depths"
+        own, cells = mapped if self._changed_depth is None else self._changed_depth, _labels.cells(depth, what)
+        if (found := cells.on(_labels.Grid(own.shape, transform))) is None:
+            raise ValueError(f"{what} has coordinates that are not the centres of the state's cells")
+        new = _labels.in_unit(found[0], cells.unit, "m", what).astype(np.float32)
         if json.loads(self._files[_INDEX]).get("subgrid"):
             raise ValueError("the depths of sub-grid cells can't be changed")
         if new.shape != own.shape:
@@ -76,9 +84,27 @@ class State:
             if not np.array_equal(own, self._changed_depth, equal_nan=True):
                 index = json.loads(files[_INDEX])
                 files[_INDEX] = json.dumps({**index, "files": [*index["files"], _CORRECTED]}).encode()
-                changed = MemoryInput.raster(np.ascontiguousarray(self._changed_depth), transform, "")
+                changed = MemoryInput.raster(np.ascontiguousarray(self._changed_depth), transform, "", "")
                 files[f"state/{_CORRECTED}"] = changed.content()
         return MemoryInput.results(files)
 
+    def _checksum(self) -> int:
+        parts = [
+            part for name, content in self._files.items() for part in (repr((name, len(content))).encode(), content)
+        ]
+        depths = b"" if self._changed_depth is None else self._changed_depth.tobytes()
+        return zlib.crc32(repr([zlib.crc32(part) for part in (*parts, depths)]).encode())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickled, (dict(self._files), self._changed_depth, self._checksum())
+
     def __repr__(self) -> str:
         return f"<a flood's state at {self.time_s:g} s>"
+
+
+def _unpickled(files: Mapping[str, bytes], changed_depth: NDArray[np.float32] | None, checksum: int) -> State:
+    """Stored pickles name this function."""
+    state = State(files, changed_depth)
+    if state._checksum() != checksum:
+        raise Error("this pickle of a flood's state is damaged")
+    return state

@@ -5,7 +5,6 @@ import dataclasses
 import datetime
 import fcntl
 import functools
-import glob
 import hashlib
 import json
 import os
@@ -16,16 +15,24 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
+from . import _labels
 from ._dataset import Crs
 from ._kept import State
-from ._native import MemoryInput, flood_grid, is_flipped
-from ._values import with_mask
+from ._labels import Grid
+from ._native import MemoryInput, flood_grid, unit_ratio
+from ._process import LAUNCHED
 
 # Under these keys, an array of rows and columns is a raster. Elsewhere it is a list of pairs or points.
 _RASTER_KEYS = {"terrain", "raster", "manning", "infiltration_mm_h", "initial_depth"}
 _RAIN = "rain_mm_h"
+# Under these, a table with headings is read as its CSV file would be.
+_TABLE_KEYS = {_RAIN, "m3_s", "level_m", "observed", "opening", "speed_m_s", "from_deg", "rating"}
+# The unit of a key's numbers, by the end of its name.
+_UNITS = {"_mm_h": "mm/h", "m3_s": "m3/s", "_m_s": "m/s", "_s": "s", "_mm": "mm", "_m": "m", "initial_depth": "m"}
+_UNITS |= {"opening": "share", "from_deg": "degrees"}
+_SAY_WHERE = "Say where it lies, with ll.flood.Raster(values, transform=...)"
 
 _KEEP_IN_A_FILE = r", and the file declares no nodata value\. If it is (.*), write -9999 for the (\d+) in this command"
 _KEEP_IN_AN_ARRAY = r". If \2 marks a gap, write NaN in its place. If it is \1, write \2.001"
@@ -40,7 +47,7 @@ class Raster:
 
     Give either `cell_size`, with the `west` and `south` edges if those are not 0, or rasterio's `transform`. With
     `cell_size`, row 0 is the northernmost. Lengths are in the unit of the `crs`, which is by default the terrain's.
-    If that has none, they are metres.
+    If that has none, they are metres. The unit and the coordinates that an array of xarray's states are followed.
     """
 
     values: ArrayLike
@@ -61,24 +68,26 @@ def _quoted(text: str) -> str:
     return json.dumps(text, ensure_ascii=False)
 
 
-def _cells(values: ArrayLike, keys: _Keys) -> NDArray[Any]:
-    """The values in C's order, and in a type that the solver reads."""
-    has_masked_rows = isinstance(values, list | tuple) and any(map(np.ma.isMaskedArray, values))
-    array = np.ma.array(values) if has_masked_rows else with_mask(values)
-    if array.ndim != 2 or not array.size or array.dtype.kind not in "biuf":
-        raise ValueError(
-            f"{_label(keys)} has {array.dtype} in the shape {array.shape}. Give rows and columns of numbers"
-        )
-    if np.ma.is_masked(array):
-        array = np.ma.filled(array.astype(np.float32 if array.dtype == np.float32 else np.float64), np.nan)
-    return np.require(array, array.dtype if array.dtype in (np.uint8, np.float32) else np.float64, ["C", "A", "E"])
+def _key(keys: _Keys) -> str:
+    """The key that says what a value is."""
+    return next(key for key in reversed(keys) if isinstance(key, str) and key != "file")
 
 
-def _is_labelled_otherwise(array: Any) -> bool:
-    """Whether it is an array of xarray's whose own y rises, or whose x falls. Whole numbers may just count."""
-    axes = (np.asarray(array.coords.get(name, ())) for name in getattr(array, "dims", ()))
-    steps = [np.diff(axis[:2]).sum() if axis.dtype.kind == "f" else 0 for axis in axes]
-    return bool(steps) and (steps[0] > 0 or steps[1] < 0)
+def _unit_of_key(keys: _Keys, stated: str) -> str | None:
+    """The unit in which the solver takes a number there."""
+    key = _key(keys)
+    if key in _TABLE_KEYS - {"rating"} and keys[-1] == 0 and isinstance(keys[-2], int):
+        return "s"
+    if key in ("rating", "observed"):
+        return "m3/s" if unit_ratio(stated, "m3/s") else "m"
+    return next((unit for ending, unit in _UNITS.items() if key.endswith(ending)), None)
+
+
+def _sorted(table: Mapping[Any, object], keys: _Keys) -> list[tuple[str, object]]:
+    """Equal dicts give one text. The terrain comes first, since plain arrays take their place from it."""
+    items = [(str(key), value) for key, value in table.items()]
+    # The order of a matrix is that of its members' names.
+    return items if keys[:1] == ("matrix",) and len(keys) < 3 else sorted(items, key=lambda item: (item[0] != "terrain", item[0]))
 
 
 def _transform(raster: Raster, rows: int, keys: _Keys) -> list[float]:
@@ -95,24 +104,25 @@ def _transform(raster: Raster, rows: int, keys: _Keys) -> list[float]:
 class Document:
     """A scenario's text, and the copies of its arrays and states, which the text can name while this exists."""
 
-    def __init__(self, scenario: Mapping[str, object]) -> None:
+    def __init__(self, scenario: Mapping[str, object], folder: Path = Path()) -> None:
+        """Its relative paths count from `folder`."""
         if not isinstance(scenario, Mapping):
             raise TypeError(f"the scenario must be a dict, and not {scenario!r:.60}. Read a file with tomllib.load")
-        self._scenario = scenario
+        self._scenario, self._folder = scenario, folder
         self._inputs: dict[int, tuple[object, MemoryInput, _Keys]] = {}
+        self._endings: dict[str, str] = {}
         # What messages call the scenario and those inputs, once they have been written to files.
         self._name = "scenario"
         self._written: dict[str, _Keys] = {}
-        self._grid: tuple[Sequence[int], Sequence[float], str] | None = None
-        self._terrains: list[str] = []
+        # The terrain's cells, and whether an array of it starts elsewhere than in the north-west.
+        self._grid: tuple[Grid, bool] | None = None
         self._lines: list[tuple[str, _Keys]] = []
 
     def text(self) -> str:
         """The TOML. Each key has a line, and so has each table of a list."""
         self._lines.clear()
-        # The terrain comes first, since plain arrays take their place from it.
-        for key, value in sorted(self._scenario.items(), key=lambda item: item[0] != "terrain"):
-            start = f"{_quoted(str(key))} = "
+        for key, value in _sorted(self._scenario, ()):
+            start = f"{_quoted(key)} = "
             if isinstance(value, list | tuple) and all(isinstance(item, Mapping) for item in value):
                 tables = [(self._value(table, (key, i)) + ",", (key, i)) for i, table in enumerate(value)]
                 self._lines += [(start + "[", (key,)), *tables, ("]", (key,))]
@@ -140,17 +150,25 @@ class Document:
                 file.write_text(self._write_inputs(text, file), "utf-8")
                 yield file
             finally:
-                shutil.rmtree(_inputs_of(place), ignore_errors=True)
+                try:
+                    shutil.rmtree(_inputs_of(place), ignore_errors=True)
+                except BaseException:
+                    # An interruption waits for the end of this.
+                    shutil.rmtree(_inputs_of(place), ignore_errors=True)
+                    raise
 
     def _write_inputs(self, text: str, file: Path) -> str:
         """Returns the text that names them."""
         folder, self._name = _inputs_of(file), file.name
-        for number, (value, held, keys) in enumerate(self._inputs.values()):
-            name = f"{number}.{'results' if isinstance(value, State) else 'array'}"
-            folder.mkdir(exist_ok=True)
-            held.write(folder / name)
-            self._written[f"{folder.name}/{name}"] = keys
-            text = text.replace(_quoted(held.path), _quoted(f"{folder.name}/{name}"))
+        names: dict[str, str] = {}
+        for _, held, keys in self._inputs.values():
+            # Equal arrays are one file, whether or not they are one object.
+            if (digest := held.digest()) not in names:
+                names[digest] = f"{folder.name}/{len(names)}.{self._endings[held.path]}"
+                folder.mkdir(exist_ok=True)
+                held.write(folder.parent / names[digest])
+                self._written[names[digest]] = keys
+            text = text.replace(_quoted(held.path), _quoted(names[digest]))
         return text + "\n"
 
     def explain(self, message: str) -> str:
@@ -171,70 +189,115 @@ class Document:
             case float() | np.floating():
                 return repr(float(value))
             case str() | os.PathLike():
-                return self._file(os.fsdecode(value), keys)
+                return _quoted(os.fsdecode(value))
             case datetime.date():
                 return value.isoformat()
             case Raster():
-                return self._raster(value, keys)
+                return self._held(value, keys, "array", lambda: self._placed(value, keys))
             case State():
-                if id(value) not in self._inputs:
-                    self._inputs[id(value)] = value, value._as_results(), keys
-                return _quoted(self._inputs[id(value)][1].path)
+                return self._held(value, keys, "results", value._as_results)
             case Mapping():
-                given = [(str(key), item) for key, item in value.items() if item is not None]
+                if (keys[0], len(keys)) in (("member", 2), ("matrix", 3)):
+                    self._check_member(value, keys)
+                given = [(key, it) for key, it in _sorted(value, keys) if it is not None]
                 return "{" + ", ".join(f"{_quoted(key)} = {self._value(it, (*keys, key))}" for key, it in given) + "}"
             case list() | tuple() | range():
                 return "[" + ", ".join(self._value(item, (*keys, i)) for i, item in enumerate(value)) + "]"
-        if not hasattr(value, "__array__") or (array := np.asanyarray(value)).dtype.kind in "mM":
-            raise ValueError(f"{_label(keys)} is {value!r:.60}. Give numbers, text, paths, lists, dicts or arrays")
-        if keys[-1] == _RAIN and array.ndim > 1 and array.shape[1:] != (2,):
-            raise ValueError(f"{_label(keys)} needs a time for each frame: give [(0, first), (300, second), ...]")
-        if array.ndim > 1 and keys[-1] != _RAIN and {_RAIN, *_RASTER_KEYS} & set(keys):
-            return self._raster(value, keys)
+        return self._array(value, keys)
+
+    def _check_member(self, member: Mapping[str, object], keys: _Keys) -> None:
+        """A `None` takes a key away. A member can only set keys, so it would keep the scenario's value."""
+        for key, value in member.items():
+            if value is None and self._scenario.get(key) is not None:
+                raise ValueError(
+                    f"{_label((*keys, key))} is None, but a member can't take the scenario's `{key}` away. "
+                    "Give it a value, such as 0, or set that key only in the members that have it"
+                )
+
+    def _array(self, value: Any, keys: _Keys) -> str:
+        """Any array or table."""
+        what, key, unit = _label(keys), _key(keys), _labels.unit_of(value)
+        if table := _labels.columns(value):
+            if unit:
+                raise ValueError(f"{what} states the unit `{unit}` for all its columns. Put it in a heading instead")
+            if key in _TABLE_KEYS:
+                return self._held(value, keys, "csv", lambda: MemoryInput.file(_labels.as_csv(table)))
+            if not _RASTER_KEYS & {*keys}:
+                return self._value(_labels.as_points(table), keys)
+        if not hasattr(value, "__array__"):
+            raise ValueError(f"{what} is {value!r:.60}. Give numbers, text, paths, lists, dicts or arrays")
+        shape = np.shape(value)
+        if keys[-1] == _RAIN and len(shape) > 1 and shape[1:] != (2,):
+            raise ValueError(f"{what} needs a time for each frame: give [(0, first), (300, second), ...]")
+        if len(shape) > 1 and keys[-1] != _RAIN and {_RAIN, *_RASTER_KEYS} & set(keys):
+            return self._held(value, keys, "array", lambda: self._on_the_terrain(value, keys))
+        array = _labels.numbers(value, what)
+        if array.dtype.kind in "mM":
+            raise ValueError(f"{what} is {value!r:.60}. Give numbers, text, paths, lists, dicts or arrays")
+        if unit and (wanted := _unit_of_key(keys, unit)):
+            converted = _labels.in_unit(array, unit, wanted, what)
+            if converted is not array and shape and key in _TABLE_KEYS:
+                raise ValueError(f"{what} states the unit `{unit}` for both its columns. Give {wanted}")
+            array = converted
         return self._value(array.tolist(), keys)
 
-    def _raster(self, value: Any, keys: _Keys) -> str:
+    def _held(self, value: object, keys: _Keys, ending: str, make: Callable[[], MemoryInput]) -> str:
+        """The path of a value's copy, which is made once."""
         if id(value) not in self._inputs:
-            transform: Sequence[float]
-            if isinstance(value, Raster):
-                cells = _cells(value.values, keys)
-                transform = _transform(value, len(cells), keys)
-                crs = value.crs or "" if value.crs is None or isinstance(value.crs, str) else value.crs.to_wkt()
-                if keys == ("terrain",):
-                    # A system may have a unit of heights, which says nothing of another array's values.
-                    self._grid = cells.shape, transform, ""
-            else:
-                cells, (shape, transform, crs) = _cells(value, keys), self._terrains_grid(keys)
-                if _is_labelled_otherwise(value):
-                    raise ValueError(
-                        f"{_label(keys)} has coordinates that don't start in the north-west, as an array's rows and "
-                        "columns must. Sort it, or say where it lies, with ll.flood.Raster(values, transform=...)"
-                    )
-                if cells.shape != tuple(shape):
-                    raise ValueError(
-                        f"{_label(keys)} has the shape {cells.shape}, and the terrain {tuple(shape)}. "
-                        "Say where it lies, with ll.flood.Raster(values, cell_size, west=..., south=...)"
-                    )
-            self._inputs[id(value)] = value, MemoryInput.raster(cells, transform, crs), keys
-        return self._file(self._inputs[id(value)][1].path, keys)
+            held = make()
+            self._inputs[id(value)], self._endings[held.path] = (value, held, keys), ending
+        return _quoted(self._inputs[id(value)][1].path)
 
-    def _file(self, text: str, keys: _Keys) -> str:
-        if keys[0] == "terrain":
-            self._terrains.append(text)
-        return _quoted(text)
+    def _placed(self, raster: Raster, keys: _Keys) -> MemoryInput:
+        """The place that it is given overrules its array's coordinates, but those still say which way it runs."""
+        cells = _labels.cells(raster.values, _label(keys))
+        grid = Grid(cells.values.shape, _transform(raster, len(cells.values), keys))
+        crs = raster.crs or "" if raster.crs is None or isinstance(raster.crs, str) else raster.crs.to_wkt()
+        values, is_vouched_for = (found := cells.on(grid)) or (cells.values, False)
+        if found is None and cells.runs_against(grid.transform):
+            raise ValueError(
+                f"{_label(keys)} has coordinates that run the other way than its Raster. Sort it by them, or give the "
+                "Raster the place that they have"
+            )
+        if keys[0] == "terrain" and str(_labels.attributes(raster.values).get("positive")).lower() == "down":
+            values = -values.astype(np.float64)
+        if keys == ("terrain",):
+            self._grid = grid, grid.transform[1] < 0 or grid.transform[5] > 0
+        return MemoryInput.raster(values, grid.transform, crs or (cells.crs if is_vouched_for else ""), cells.unit)
 
-    def _terrains_grid(self, asker: _Keys) -> tuple[Sequence[int], Sequence[float], str]:
+    def _on_the_terrain(self, array: object, keys: _Keys) -> MemoryInput:
+        """It lies where its coordinates say, and with none it has the terrain's cells."""
+        what = _label(keys)
+        cells, (grid, is_flipped) = _labels.cells(array, what), self._terrains_grid(keys)
+        if (found := cells.on(grid)) is None:
+            if (transform := cells.own_transform()) is None:
+                raise ValueError(
+                    f"{what} has coordinates that are neither the terrain's, nor an even x and y in its system. "
+                    + _SAY_WHERE
+                )
+            return MemoryInput.raster(cells.values, transform, cells.crs, cells.unit)
+        values, is_vouched_for = found
+        if is_flipped and not is_vouched_for:
+            raise ValueError(
+                f"{what} could be in the order of the terrain's array, or start in the north-west as maps do. "
+                + _SAY_WHERE
+            )
+        if values.shape != tuple(grid.shape):
+            raise ValueError(
+                f"{what} has the shape {values.shape}, and the terrain {tuple(grid.shape)}. "
+                "Say where it lies, with ll.flood.Raster(values, cell_size, west=..., south=...)"
+            )
+        return MemoryInput.raster(values, grid.transform, cells.crs, cells.unit)
+
+    def _terrains_grid(self, asker: _Keys) -> tuple[Grid, bool]:
         if asker[0] == "terrain" or self._scenario.get("terrain") is None:
             raise ValueError("scenario['terrain'] must be a path, or ll.flood.Raster(heights, cell_size)")
-        if any(is_flipped(file) for text in self._terrains for file in _files_of(text)):
-            raise ValueError(
-                f"{_label(asker)} could be in the order of the terrain's array, or start in the north-west as maps do. "
-                "Say where it lies, with ll.flood.Raster(values, transform=...)"
-            )
         if self._grid is None:
             given = [(key, it) for key in ("terrain", "vertical_unit") if (it := self._scenario.get(key)) is not None]
             lines = [f"{key} = {self._value(value, (key,))}" for key, value in given]
-            self._grid = *flood_grid("\n".join([*lines, "duration_s = 1", "edges = 'closed'"])), ""
+            text = "\n".join([*lines, "duration_s = 1", "edges = 'closed'"])
+            place, is_flipped = flood_grid(text, self._folder, not LAUNCHED)
+            self._grid = Grid(*place), is_flipped
         return self._grid
 
 
@@ -274,9 +337,3 @@ def _alone_with(file: Path) -> Iterator[None]:
                     with contextlib.suppress(OSError):
                         fcntl.flock(held, fcntl.LOCK_UN)
                 return
-
-
-def _files_of(text: str) -> list[str]:
-    """Those that a path, a folder or a pattern may name."""
-    pattern = f"{glob.escape(text)}/**" if Path(text).is_dir() else text
-    return [text, *glob.glob(pattern, recursive=True)]  # noqa: PTH207

@@ -32,7 +32,7 @@ def run(scenario: Mapping[str, object], *, threads: int | None = None) -> Result
     allow_flood_solver()
     document = Document(scenario)
     try:
-        files, fields = solve_flood(document.text(), threads or (1 if LAUNCHED else None))
+        files, fields = solve_flood(document.text(), threads or (1 if LAUNCHED else None), not LAUNCHED)
     except (ValueError, Error) as error:
         raise (Error if isinstance(error, Error) else ValueError)(document.explain(str(error))) from None
     result = LazyResult(InMemory(files, json.loads(fields)), document.explain).whole()
@@ -44,7 +44,7 @@ def save(scenario: Mapping[str, object], file: str | os.PathLike[str]) -> None:
 
     As in any scenario file, relative paths then count from the file's folder.
     """
-    Document(scenario).write(Path(file))
+    Document(scenario, Path(file).parent).write(Path(file))
 
 
 def load(folder: str | os.PathLike[str]) -> Result:

@@ -6,8 +6,11 @@ import contextlib
 import json
 import pickle
 import re
+import shutil
 import signal
 import socket
+import subprocess
+import sys
 import threading
 import time
 import tomllib
@@ -118,8 +121,82 @@ def test_a_scripts_files_are_fetched_only_when_they_are_used(cluster, scene):
     assert results["early"].sum() == 1500
     with pytest.raises(ValueError, match=f"run {run.number}"):
         results["x"]
+    maps = xarray.open_zarr(results.path("maps.zarr"))
+    del results
+    assert maps["level"].sum() == 1500
+
+
+def test_copies_go_with_their_result_or_with_the_process_if_their_path_is_known(cluster, scene):
+    run = cluster.submit(scene.script("with ll.Flow() as flow:\n    flow.export(flow.tile('x', 1, init=7))"), nodes=1)
+    results = run.result()
+    folder = results.folder
+    assert results["x"] == 7
     del results
     assert not folder.exists()
+    code = f"import ledgerline as ll; print(ll.Cluster().run({run.number}).result().path('x.npy').resolve(True))"
+    path = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout.strip()
+    assert not Path(path).parent.exists()
+
+
+def test_what_was_not_fetched_never_reads_as_empty(cluster):
+    run = cluster.submit({**RAIN, "keep_state": True})
+    some = run.fetch("some", only="depth.tif")
+    for result in some, ll.flood.load("some"), pickle.loads(pickle.dumps(some)):
+        assert [*result.maps] == ["depth"] and result.maps["depth"].any() and "depth.tif" in repr(result)
+        for use in "state", "volume", "picture", "maps.get('max_depth')", "readings.keys().__len__()":
+            with pytest.raises(ll.Error, match="was not fetched"):
+                eval(f"result.{use}")
+    with pytest.raises(ll.Error, match="was not fetched"):
+        _ = run.fetch("half", only="state/state.json").state
+    assert run.fetch("state", only="state/*").state.time_s == 120
+    ensemble = cluster.submit({**RAIN, "member": [{"name": "a"}, {"name": "b"}]}).fetch("one", only="a/*")
+    assert [*ensemble.members] == ["a"] and ensemble.members["a"].volume["rain_m3"] > 0
+    with pytest.raises(ll.Error, match=r"b/volume\.json"):
+        _ = ensemble.members["b"].volume
+
+
+def test_a_progress_function_or_a_signals_handler_may_call_the_cluster(cluster, scene):
+    gate = scene.folder / "gate"
+    run = cluster.submit(scene.script(GATED), gate, output=gate, unwatched=True, nodes=1)
+    with pytest.raises(ll.RunFailed, match="was cancelled"):
+        run.wait(progress=lambda _: run.cancel())
+    run.resume(output=gate)
+    before = signal.signal(signal.SIGUSR1, lambda *_: run.cancel())
+    try:
+        with pytest.raises(ll.RunFailed, match="was cancelled"):
+            run.wait(progress=lambda _: threading.Thread(target=signal.raise_signal, args=[signal.SIGUSR1]).start())
+    finally:
+        for thread in threading.enumerate():
+            if "raise_signal" in thread.name:
+                thread.join()
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_dicts_own_files_are_shipped_from_a_shared_folder(cluster, scene):
+    Path("rain.csv").write_text("time_s,rain_mm_h\n0,100\n120,0\n")
+    scenario = {**RAIN, "rain_mm_h": "rain.csv"}
+    assert_same_results(cluster.submit(scenario, shared=scene.folder).result(), ll.flood.run(scenario))
+
+
+def test_a_token_knows_an_equal_dict(cluster):
+    frame = 30.0 + ROW
+    first = {**RAIN, "rain_mm_h": [(0, frame), (60, frame)]}
+    again = dict(reversed({**RAIN, "rain_mm_h": [(0, frame), (60, frame.copy())]}.items()))
+    assert cluster.submit(first, token="equal").number == cluster.submit(again, token="equal").number
+
+
+def test_an_interruption_of_the_clean_up_gives_the_token_and_leaves_no_file(cluster, scene, monkeypatch):
+    def interrupted(*_, **__):
+        monkeypatch.setattr(shutil, "rmtree", remove)
+        raise KeyboardInterrupt
+
+    remove = shutil.rmtree
+    monkeypatch.setattr(shutil, "rmtree", interrupted)
+    with pytest.raises(KeyboardInterrupt) as stopped:
+        cluster.submit(RAIN, name="late")
+    assert not [*scene.folder.iterdir()]
+    (queued,) = (status["run"] for status in cluster.runs() if status["name"] == "late")
+    assert cluster.submit(RAIN, name="late", token=stopped.value.token).number == queued
 
 
 def test_submissions_with_one_token_are_one_run(cluster, scene):

@@ -1,7 +1,10 @@
 """First values reach their tiles and halos unchanged, or the run fails."""
 
+import dask.array
+import ledgerline as ll
 import numpy as np
 import pytest
+import xarray
 from test_program_order import both_ways, kernel, program
 
 SEEDED = """
@@ -60,3 +63,25 @@ def test_a_value_that_does_not_fit_its_type_is_refused(scene, declare, dtype, un
     assert "of `z` has values that don't fit" in scene.fail(
         "--sequential", program(scene, block=declare.format(dtype, unfit))
     )
+
+
+def test_a_seeded_draw_of_dasks_is_the_same_however_often_its_chunks_are_read():
+    def drawn():
+        return dask.array.random.default_rng(7).choice(np.arange(100.0), size=(32, 32), chunks=16)
+
+    with ll.Flow() as flow:
+        read = flow.read(flow.array("n", (32, 32), tile=8, init=drawn()))
+        labelled = flow.read(flow.grid("m", (32, 32), block=12, init=xarray.DataArray(drawn())))
+    assert np.array_equal(read, drawn().compute()) and np.array_equal(labelled, read)
+
+
+def test_each_read_hands_dask_only_the_tasks_that_it_needs():
+    def optimize(graph, keys, **options):
+        sizes.append(len(graph))
+        return dask.array.optimize(graph, keys, **options)
+
+    sizes, values = [], np.where(np.eye(40), np.nan, 1)
+    holed = xarray.DataArray(dask.array.from_array(values, 4))
+    with dask.config.set(array_optimize=optimize), ll.Flow() as flow:
+        read = flow.read(flow.array("depth", (40, 40), tile=4, init=holed.fillna(0)))
+    assert np.array_equal(read, 1 - np.eye(40)) and 0 < max(sizes) < 100

@@ -8,9 +8,9 @@ use std::io::{self, ErrorKind};
 use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 
-use ledgerline_files::{Hashes, about, hash_piece, in_bucket, in_parallel, normalized};
+use ledgerline_files::{CallState, Hashes, about, hash_piece, in_bucket, in_parallel, normalized};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -27,7 +27,7 @@ const STRETCH_BYTES: u64 = 4 << 20;
 const KEPT_BLOCKS: NonZero<usize> = NonZero::new(2048).unwrap();
 
 /// A client for S3. Its calls block.
-pub trait Buckets: Sync {
+pub trait Buckets: Send + Sync {
     /// What is directly below a prefix. It may fail with [`ODD_KEY`].
     fn list(&self, bucket: &str, prefix: &str) -> io::Result<Listing>;
 
@@ -47,32 +47,52 @@ pub struct Version {
     pub tag: Option<String>,
 }
 
-/// The version of each [`Object`] that this process has read, and its hash if that has been taken.
-static PINNED: Mutex<BTreeMap<PathBuf, (Version, Option<Hash>)>> = Mutex::new(BTreeMap::new());
-
 /// Names, each with its length, or with none if it is a folder.
 pub type Listing = BTreeMap<String, Option<u64>>;
+type Listed = Result<Arc<Listing>, Arc<io::Error>>;
+type Blocks = LruCache<(PathBuf, u64), Arc<[u8]>>;
 
-static BUCKETS: OnceLock<&dyn Buckets> = OnceLock::new();
-static FAILED_LISTING: OnceLock<String> = OnceLock::new();
-
-/// Gives this process its client. Only the command does that, so that no other program has to link one.
-pub fn use_buckets(buckets: &'static dyn Buckets) {
-    BUCKETS.get_or_init(|| buckets);
+/// All that one call knows of S3. For the command, the call is the process. Nothing of it is seen by any other call.
+#[derive(Default)]
+struct Visit {
+    buckets: Option<Box<dyn Buckets>>,
+    listed: Mutex<HashMap<PathBuf, Arc<OnceLock<Listed>>>>,
+    failed_listing: OnceLock<String>,
+    /// The version of each [`Object`] that has been read, and its hash if that has been taken.
+    pinned: Mutex<BTreeMap<PathBuf, (Version, Option<Hash>)>>,
+    blocks: OnceLock<Mutex<Blocks>>,
 }
 
-fn reach(path: &Path) -> io::Result<(&'static dyn Buckets, (String, String))> {
-    let unable = || io::Error::other("only the ledgerline command reads from S3");
-    BUCKETS.get().copied().zip(in_bucket(path)).ok_or_else(unable)
+static OF_THE_COMMAND: OnceLock<Arc<Visit>> = OnceLock::new();
+
+/// Gives the command its client, for as long as it lives. No other program has to link one.
+pub fn use_buckets(buckets: impl Buckets + 'static) {
+    OF_THE_COMMAND.get_or_init(|| Visit { buckets: Some(Box::new(buckets)), ..Visit::default() }.into());
+}
+
+/// Does `work` as one call of a process that may make many. It sees S3 afresh through `buckets`, or is refused it.
+pub fn with_buckets<T>(buckets: Option<Box<dyn Buckets>>, work: impl FnOnce() -> T) -> T {
+    CallState::new(Visit { buckets, ..Visit::default() }).during(work)
+}
+
+impl Visit {
+    fn current() -> Arc<Self> {
+        CallState::current().get().or_else(|| OF_THE_COMMAND.get().cloned()).unwrap_or_default()
+    }
+
+    fn reach(&self, path: &Path) -> io::Result<(&dyn Buckets, (String, String))> {
+        let unable = || io::Error::other("a run's own program can't read from S3. Copy the object to a file");
+        self.buckets.as_deref().zip(in_bucket(path)).ok_or_else(unable)
+    }
 }
 
 /// Bytes of any version, for a caller that has their hashes.
 pub(crate) fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
-    read_if(path, range, |_| true)
+    read_if(&Visit::current(), path, range, |_| true)
 }
 
-fn read_if(path: &Path, range: Range<u64>, is_right: impl FnOnce(Version) -> bool) -> io::Result<Vec<u8>> {
-    let (buckets, (bucket, key)) = reach(path)?;
+fn read_if(visit: &Visit, path: &Path, range: Range<u64>, is_right: impl FnOnce(Version) -> bool) -> io::Result<Vec<u8>> {
+    let (buckets, (bucket, key)) = visit.reach(path)?;
     if range.is_empty() {
         return Ok(Vec::new());
     }
@@ -83,16 +103,17 @@ fn read_if(path: &Path, range: Range<u64>, is_right: impl FnOnce(Version) -> boo
     if is_right(version) { Ok(bytes) } else { Err(io::Error::new(ErrorKind::InvalidData, "it has been replaced")) }
 }
 
-/// Fails if an object that this process has hashed now has other bytes. A server that doesn't answer fails nothing.
+/// Fails if an object that this call has hashed now has other bytes. A server that doesn't answer fails nothing.
 pub fn check_unchanged() -> io::Result<()> {
+    let visit = Visit::current();
     let hashed =
-        Vec::from_iter(PINNED.lock().iter().filter_map(|(path, (version, hash))| {
-            Some((Object { path: path.clone(), bytes: version.bytes }, (*hash)?))
+        Vec::from_iter(visit.pinned.lock().iter().filter_map(|(path, (version, hash))| {
+            Some((Object { visit: visit.clone(), path: path.clone(), bytes: version.bytes }, (*hash)?))
         }));
     let check = |(object, hash): &(Object, Hash)| match object.read(0..1) {
         Err(error) if error.kind() == ErrorKind::InvalidData => {
             // The same bytes can get another tag when they are uploaded again.
-            PINNED.lock().remove(&object.path);
+            visit.pinned.lock().remove(&object.path);
             if object.hash().ok() == Some(*hash) { Ok(()) } else { Err(changed(&object.path, &error)) }
         }
         Err(error) if error.kind() == AWAY => Err(error),
@@ -104,7 +125,7 @@ pub fn check_unchanged() -> io::Result<()> {
     }
 }
 
-/// What a folder in a bucket held when this process first looked. So ten thousand tiles cost ten requests, with all that may
+/// What a folder in a bucket held when this call first looked. So ten thousand tiles cost ten requests, with all that may
 /// lie beside them.
 ///
 /// A folder that can't be listed seems empty. Call [`check_listings`] before acting on what has been found.
@@ -112,24 +133,23 @@ pub fn listing(folder: &Path) -> Arc<Listing> {
     try_listing(folder).inspect_err(|error| note_failure(error)).unwrap_or_default()
 }
 
-fn try_listing(folder: &Path) -> Result<Arc<Listing>, Arc<io::Error>> {
-    type Once = Arc<OnceLock<Result<Arc<Listing>, Arc<io::Error>>>>;
-    static LISTED: LazyLock<Mutex<HashMap<PathBuf, Once>>> = LazyLock::new(Mutex::default);
+fn try_listing(folder: &Path) -> Listed {
+    let visit = Visit::current();
     let list = || {
         check_listings()?;
-        reach(folder).and_then(|(buckets, (bucket, prefix))| buckets.list(&bucket, &prefix)).map_err(about(folder))
+        visit.reach(folder).and_then(|(buckets, (bucket, prefix))| buckets.list(&bucket, &prefix)).map_err(about(folder))
     };
-    let once = LISTED.lock().entry(folder.into()).or_default().clone();
+    let once = visit.listed.lock().entry(folder.into()).or_default().clone();
     once.get_or_init(|| list().map(Arc::new).map_err(Arc::new)).clone()
 }
 
 fn note_failure(error: &io::Error) {
-    let _ = FAILED_LISTING.set(error.to_string());
+    let _ = Visit::current().failed_listing.set(error.to_string());
 }
 
-/// Fails if any [`listing`] has.
+/// Fails if any [`listing`] of this call has.
 pub fn check_listings() -> io::Result<()> {
-    FAILED_LISTING.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
+    Visit::current().failed_listing.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
 }
 
 fn entry(path: &Path) -> Option<Option<u64>> {
@@ -139,7 +159,8 @@ fn entry(path: &Path) -> Option<Option<u64>> {
     } else if !has_odd_key(path.parent()?) {
         return listing(path.parent()?).get(path.file_name()?.to_str()?).copied();
     }
-    let length = reach(&path).and_then(|(buckets, (bucket, key))| buckets.length(&bucket, &key));
+    let visit = Visit::current();
+    let length = visit.reach(&path).and_then(|(buckets, (bucket, key))| buckets.length(&bucket, &key));
     let length = length.map_err(about(&path)).inspect_err(note_failure).ok()?;
     (length.is_some() || has_odd_key(&path) || !listing(&path).is_empty()).then_some(length)
 }
@@ -156,6 +177,7 @@ pub fn is_folder(path: &Path) -> bool {
 
 /// An object, read as it is.
 pub struct Object {
+    visit: Arc<Visit>,
     path: PathBuf,
     /// Its length.
     pub bytes: u64,
@@ -166,7 +188,7 @@ impl Object {
     pub fn open(path: &Path) -> io::Result<Self> {
         let absent =
             || check_listings().err().unwrap_or(io::Error::new(ErrorKind::NotFound, "there is no such object"));
-        Ok(Self { path: path.into(), bytes: entry(path).flatten().ok_or_else(absent)? })
+        Ok(Self { visit: Visit::current(), path: path.into(), bytes: entry(path).flatten().ok_or_else(absent)? })
     }
 
     /// Fills `buffer` from `offset` on, which must be inside it. The further in, the more it reads ahead.
@@ -181,22 +203,21 @@ impl Object {
 
     /// Every read is of the version that the first was of, which has the listed length.
     fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        read_if(&self.path, range, |version| {
+        read_if(&self.visit, &self.path, range, |version| {
             version.bytes == self.bytes
-                && PINNED.lock().entry(self.path.clone()).or_insert((version.clone(), None)).0 == version
+                && self.visit.pinned.lock().entry(self.path.clone()).or_insert((version.clone(), None)).0 == version
         })
     }
 
     fn block(&self, start: u64) -> io::Result<Arc<[u8]>> {
-        type Blocks = LruCache<(PathBuf, u64), Arc<[u8]>>;
-        static KEPT: LazyLock<Mutex<Blocks>> = LazyLock::new(|| LruCache::new(KEPT_BLOCKS).into());
-        if let Some(block) = KEPT.lock().get(&(self.path.clone(), start)) {
+        let kept = self.visit.blocks.get_or_init(|| LruCache::new(KEPT_BLOCKS).into());
+        if let Some(block) = kept.lock().get(&(self.path.clone(), start)) {
             return Ok(block.clone());
         }
         let bytes = self.read(start..self.bytes.min(start + start.clamp(BLOCK_BYTES, STRETCH_BYTES)))?;
         let blocks = Vec::<Arc<[u8]>>::from_iter(bytes.chunks(BLOCK_BYTES as usize).map(Arc::from));
         for (start, block) in (start..).step_by(BLOCK_BYTES as usize).zip(&blocks) {
-            KEPT.lock().put((self.path.clone(), start), block.clone());
+            kept.lock().put((self.path.clone(), start), block.clone());
         }
         Ok(blocks[0].clone())
     }
@@ -210,7 +231,7 @@ impl Object {
 
     pub(crate) fn hash_chunks(&self) -> io::Result<Hashes> {
         let hashes = self.read_hashes()?;
-        PINNED.lock().entry(self.path.clone()).and_modify(|(_, hash)| *hash = Some(hashes.whole));
+        self.visit.pinned.lock().entry(self.path.clone()).and_modify(|(_, hash)| *hash = Some(hashes.whole));
         Ok(hashes)
     }
 

@@ -10,7 +10,7 @@ use ledgerline_files::path_or_object;
 /// Every upload of the one object.
 struct Uploads(Mutex<Vec<&'static str>>);
 
-impl Buckets for Uploads {
+impl Buckets for &Uploads {
     fn list(&self, bucket: &str, _: &str) -> io::Result<Listing> {
         Ok([("rain".into(), self.length(bucket, "rain")?)].into())
     }

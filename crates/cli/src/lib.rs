@@ -80,7 +80,7 @@ pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
     if !matches!(command, Command::Program(_) | Command::CopySaves) {
         nested::forget_the_outer_run();
     }
-    ledgerline_chunks::objects::use_buckets(&ledgerline_api::store::S3Inputs);
+    ledgerline_chunks::objects::use_buckets(ledgerline_api::store::S3Inputs::default());
     let result = match command {
         Command::Run(args) => run::run(args),
         Command::Plan(args) => plan::run(args),

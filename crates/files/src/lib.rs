@@ -29,7 +29,7 @@ pub use hash::{Hashes, hash_file, hash_piece};
 pub use journals::{has_contents, is_journal};
 pub use links::{follow_links, resolved, without_steps_back};
 pub use lock::Lock;
-pub use parallel::in_parallel;
+pub use parallel::{CallState, in_parallel};
 pub use passing::{SPARE, WITNESS_FOLDER, WITNESS_PREFIX};
 pub use pin::{CHANGED_INPUT_EXIT, Pin};
 pub use seen::times_show_writes;

@@ -12,10 +12,20 @@ static FILES: RwLock<BTreeMap<PathBuf, Arc<Vec<u8>>>> = RwLock::new(BTreeMap::ne
 pub struct MemoryFile(PathBuf, Arc<Vec<u8>>);
 
 impl MemoryFile {
-    /// A file with these bytes.
+    /// A file with these bytes. If it is a scenario, its paths count from the working folder.
     pub fn new(bytes: Vec<u8>) -> Self {
+        Self::in_folder(Path::new(""), bytes)
+    }
+
+    /// One that a scenario in any folder can name.
+    pub fn for_any_folder(bytes: Vec<u8>) -> Self {
+        Self::in_folder(Path::new("/"), bytes)
+    }
+
+    /// One that seems to lie in a folder.
+    pub fn in_folder(folder: &Path, bytes: Vec<u8>) -> Self {
         let bytes = Arc::new(bytes);
-        Self::at(format!("<memory {:p}>", Arc::as_ptr(&bytes)).into(), bytes)
+        Self::at(folder.join(format!("<memory {:p}>", Arc::as_ptr(&bytes))), bytes)
     }
 
     /// A file of this name, for which this one stands as the folder. It must not outlast this one.
@@ -38,7 +48,7 @@ impl MemoryFile {
         &self.1
     }
 
-    /// Its name, which differs from call to call. It has no folder, so a scenario's paths count from the working folder.
+    /// Its name, which differs from call to call.
     pub fn path(&self) -> &Path {
         &self.0
     }

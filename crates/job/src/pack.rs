@@ -25,6 +25,8 @@ use crate::job::{self, Job};
 
 /// Where a package says that files made for the submission are, so that repeating it gives the same package.
 const MADE_FILES: &str = "/.ledgerline";
+/// How the names begin of the files that Python writes for one submission. It deletes them afterwards, so they are always sent.
+const FILES_OF_A_DICT: &str = ".scenario-";
 /// Every node loads their catalog, at about 150 bytes a file.
 const FLOOD_FILES_MAX: usize = 250_000;
 
@@ -183,8 +185,10 @@ impl Parcel {
             path.metadata().map_err(about(path)).map_err(bad_input)?;
             shared.insert(without_steps_back(path)?);
         }
-        let is_shared =
-            |path: &PathBuf| without_steps_back(path).is_ok_and(|it| it.ancestors().any(|it| shared.contains(it)));
+        let is_of_a_dict = |path: &Path| path.iter().any(|step| step.to_string_lossy().starts_with(FILES_OF_A_DICT));
+        let is_shared = |path: &PathBuf| {
+            !is_of_a_dict(path) && without_steps_back(path).is_ok_and(|it| it.ancestors().any(|it| shared.contains(it)))
+        };
         let hash = |paths: &Vec<PathBuf>| {
             let blob = commit.add_stored(paths).map_err(bad_input)?.into();
             Ok(Stored { paths: paths.clone(), blob, shared: paths.iter().all(is_shared) })

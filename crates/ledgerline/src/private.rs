@@ -18,6 +18,7 @@ use anyhow::Context;
 use ledgerline_core::job::Writer;
 use ledgerline_core::walk::{Batch, Step, Walk};
 use ledgerline_core::{Access, Mode, TileId};
+use ledgerline_files::CallState;
 use ledgerline_node_io::Team;
 use ledgerline_results::PartWriter;
 pub use ledgerline_results::Unpacked;
@@ -56,9 +57,10 @@ pub fn run(threads: usize, stop: &Arc<AtomicBool>, program: impl FnOnce(&mut Flo
     });
     let sleepers = Arc::downgrade(&board);
     let team = Team::new(threads as u32, move || sleepers.upgrade().iter().for_each(|it| it.wake_all()));
+    let call = CallState::current();
     std::thread::scope(|scope| {
         // It does with fewer threads if the system has no more.
-        let help = || team.join(|| board.help());
+        let help = || call.during(|| team.join(|| board.help()));
         let helpers = (1..threads).flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, help));
         let (ahead, board) = (helpers.count() * AHEAD, board.clone());
         let backend = Private { list: List::on(board, ahead), part };

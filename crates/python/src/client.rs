@@ -3,15 +3,13 @@
 //! Each call has a runtime and connections of its own. So no thread is left between calls, a fork is safe, and many of
 //! Python's threads may call at once.
 
-use std::cell::RefCell;
 use std::ffi::OsString;
 use std::path::PathBuf;
-use std::rc::Rc;
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::error::ErrorKind;
-use ledgerline::private::with_default_rounding;
 use ledgerline_api::client::Error::Unanswered;
 use ledgerline_api::package::Package;
 use ledgerline_api::{Line, Request, RunId, RunView, unix_seconds};
@@ -25,10 +23,11 @@ use pyo3::exceptions::{PyTimeoutError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use serde_json::{Value, json};
 
-use crate::flood::SIGNALS_EVERY;
+use crate::flood::{SIGNALS_EVERY, STACK_BYTES, as_one_call};
 
 /// They only pass bytes on. Hashing and writing have threads of their own.
 const THREADS: usize = 2;
+const CONCLUDED: &str = "concluded";
 
 /// The settings with which a cluster is reached.
 #[pyclass(frozen, module = "ledgerline._native")]
@@ -65,10 +64,9 @@ impl Client {
     fn submit(&self, tell: Bound<PyAny>, words: Vec<OsString>, command: Option<PathBuf>) -> PyResult<RunId> {
         let order: Order = parse(words)?;
         self.call(tell, None, async |cluster| {
-            ledgerline_chunks::objects::use_buckets(&ledgerline_api::store::S3Inputs);
             let scratch = Scratch::new()?;
             let folder = scratch.path().to_owned();
-            let pack = move || with_default_rounding(|| order.pack(command, None, &folder));
+            let pack = move || as_one_call(true, || order.pack(command, None, &folder));
             cluster.submit(&tokio::task::spawn_blocking(pack).await??).await
         })
     }
@@ -135,13 +133,12 @@ impl Client {
         command: Option<PathBuf>,
     ) -> PyResult<()> {
         self.call(tell, None, async |cluster| {
-            ledgerline_chunks::objects::use_buckets(&ledgerline_api::store::S3Inputs);
             let find = move |package: &Package, lost: &_, scratch: &_| {
                 // SAFETY: it touches no memory. It gives this thread a working folder of its own, so that Python's stays.
                 let is_apart = unsafe { libc::unshare(libc::CLONE_FS) } == 0;
                 let folder = &package.folder;
                 ensure!(is_apart || std::env::current_dir()? == *folder, "resume it from {}", folder.display());
-                with_default_rounding(|| find_again(command, package, lost, scratch))
+                as_one_call(true, || find_again(command, package, lost, scratch))
             };
             cluster.resume(run, nodes, &outputs, find).await.map(drop)
         })
@@ -166,52 +163,61 @@ impl Client {
 }
 
 impl Client {
-    /// Does `work` without the GIL. It is dropped when its time is up, or when `tell` or a signal's handler raises an exception.
+    /// Does `work` on a thread of its own. This one runs `tell` and the signals' handlers meanwhile, so they may make calls too.
+    /// The work is dropped when its time is up, or when one of those raises an exception.
     fn call<T: Send>(
         &self,
         tell: Bound<PyAny>,
         seconds: Option<f64>,
         work: impl AsyncFnOnce(&mut Cluster) -> Result<T> + Send,
     ) -> PyResult<T> {
-        let (py, tell, began) = (tell.py(), tell.clone().unbind(), Instant::now());
-        py.detach(|| {
-            let raised = Rc::new(RefCell::new(None));
-            let mut cluster = Cluster::new(&self.0, Teller { tell, raised: raised.clone() }).map_err(raise)?;
-            let interruption = async {
-                loop {
-                    tokio::time::sleep(SIGNALS_EVERY).await;
-                    if let Some(error) = raised.take().or_else(|| Python::try_attach(|py| py.check_signals())?.err()) {
-                        return error;
-                    } else if seconds.is_some_and(|seconds| began.elapsed().as_secs_f64() >= seconds) {
-                        return PyTimeoutError::new_err(());
-                    }
-                }
-            };
+        let (py, tell, began) = (tell.py(), tell.as_unbound(), Instant::now());
+        let ((teller, news), (wanted, unwanted)) = (mpsc::sync_channel(0), tokio::sync::oneshot::channel::<()>());
+        let run = move || {
             let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+            let mut cluster = Cluster::new(&self.0, Teller(teller))?;
             let outcome = runtime.block_on(async {
                 tokio::select! {
-                    done = work(&mut cluster) => done.map_err(raise),
-                    error = interruption => Err(error),
+                    done = work(&mut cluster) => done,
+                    gone = unwanted => Err(gone.expect_err("nothing is sent").into()),
                 }
             });
             // After an interruption, files may still be being hashed. That ends by itself.
             runtime.shutdown_timeout(SIGNALS_EVERY);
-            raised.take().map_or(outcome, Err)
+            outcome
+        };
+        let listen = move || {
+            let _wanted = wanted;
+            loop {
+                let told = match news.recv_timeout(SIGNALS_EVERY) {
+                    Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                    told => told.ok(),
+                };
+                let has_ended = told.as_ref().is_some_and(|(kind, _)| *kind == CONCLUDED);
+                let attend = |py: Python| told.map(|it| tell.call1(py, it)).transpose().and_then(|_| py.check_signals());
+                Python::try_attach(attend).transpose()?;
+                let is_late = |seconds: f64| began.elapsed().as_secs_f64() >= seconds.max(SIGNALS_EVERY.as_secs_f64());
+                if !has_ended && seconds.is_some_and(is_late) {
+                    return Err(PyTimeoutError::new_err(()));
+                }
+            }
+        };
+        py.detach(|| {
+            std::thread::scope(|scope| {
+                let worker = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, run)?;
+                listen()?;
+                worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map_err(raise)
+            })
         })
     }
 }
 
-/// Passes the client's news to a Python function, until that raises an exception.
-struct Teller {
-    tell: Py<PyAny>,
-    raised: Rc<RefCell<Option<PyErr>>>,
-}
+/// Passes the client's news to the thread that made the call, for as long as that listens.
+struct Teller(SyncSender<(&'static str, String)>);
 
 impl Teller {
-    fn tell(&self, kind: &str, text: &str) {
-        if self.raised.borrow().is_none() {
-            self.raised.replace(Python::try_attach(|py| self.tell.call1(py, (kind, text)).err()).flatten());
-        }
+    fn tell(&self, kind: &'static str, text: &str) {
+        _ = self.0.send((kind, text.into()));
     }
 }
 
@@ -229,7 +235,7 @@ impl Listener for Teller {
     }
 
     fn concluded(&self, run: &RunView, _: &Report) -> Result<()> {
-        self.tell("concluded", &to_json(run));
+        self.tell(CONCLUDED, &to_json(run));
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ mod apart;
 mod blame;
 mod call;
 mod cell;
+mod checksums;
 mod chunks;
 mod client;
 mod compiled;
@@ -75,7 +76,9 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<watch::Watch>()?;
     module.add_function(wrap_pyfunction!(unset::clear_new_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(flood::flood_grid, module)?)?;
-    module.add_function(wrap_pyfunction!(flood::is_flipped, module)?)?;
+    module.add_function(wrap_pyfunction!(flood::unit_ratio, module)?)?;
+    module.add_function(wrap_pyfunction!(checksums::file_checksums, module)?)?;
+    module.add_function(wrap_pyfunction!(checksums::is_report_altered, module)?)?;
     module.add_function(wrap_pyfunction!(flood::read_map, module)?)?;
     module.add_function(wrap_pyfunction!(flood::solve_flood, module)?)?;
     module.add_function(wrap_pyfunction!(kinds::forget_kinds, module)?)?;

@@ -1,7 +1,7 @@
 //! A caller's array as a raster file. It is in memory, unless Python writes it out for a cluster.
 //!
 //! It has [`MAGIC`], the length of a [`Head`] as four bytes, that head in postcard, and then the cells, row by row.
-//! Numbers are little-endian.
+//! Numbers are little-endian. In version 2 the head ends with the unit of the values. An array with none has version 1.
 
 use std::path::{Path, PathBuf};
 
@@ -14,7 +14,8 @@ use crate::files::Bytes;
 use crate::{Error, MemoryFile, Result, Window};
 
 pub(super) const MAGIC: &[u8] = b"\0ARR";
-const VERSION: u8 = 1;
+const PLAIN: u8 = 1;
+const WITH_UNIT: u8 = 2;
 
 /// An array's values, row by row. NaN is nodata.
 #[derive(Clone, Copy)]
@@ -37,16 +38,18 @@ struct Head {
 
 impl Values<'_> {
     /// A raster with a copy of these, in rows and columns of this `shape`. `transform` has GDAL's six numbers, and
-    /// `crs` is well-known text, `EPSG:` and a code, or empty.
-    pub fn to_file(self, shape: [usize; 2], transform: [f64; 6], crs: &str) -> MemoryFile {
+    /// `crs` is well-known text, `EPSG:` and a code, or empty. So may the `unit` be.
+    pub fn to_file(self, shape: [usize; 2], transform: [f64; 6], crs: &str, unit: &str) -> MemoryFile {
         let (cells, cell_bytes, has_gaps) = match self {
             Values::U8(all) => (all, 1, false),
             Values::F32(all) => (bytemuck::cast_slice(all), 4, all.iter().any(|it| it.is_nan())),
             Values::F64(all) => (bytemuck::cast_slice(all), 8, all.iter().any(|it| it.is_nan())),
         };
-        let head = Head { version: VERSION, shape, transform, crs: crs.into(), cell_bytes, has_gaps };
-        let head = postcard::to_stdvec(&head).expect("these types always serialise");
-        MemoryFile::new([MAGIC, &(head.len() as u32).to_le_bytes(), &head, cells].concat())
+        let version = if unit.is_empty() { PLAIN } else { WITH_UNIT };
+        let head = Head { version, shape, transform, crs: crs.into(), cell_bytes, has_gaps };
+        let head = if unit.is_empty() { postcard::to_stdvec(&head) } else { postcard::to_stdvec(&(head, unit)) };
+        let head = head.expect("these types always serialise");
+        MemoryFile::for_any_folder([MAGIC, &(head.len() as u32).to_le_bytes(), &head, cells].concat())
     }
 }
 
@@ -61,10 +64,12 @@ pub(super) fn open(path: &Path, file: Bytes) -> Result<(Header, Box<dyn Reader>)
     let range = |offset, len| file.range(offset, len).map_err(|error| Error::unreadable(path, error));
     let length = bytemuck::pod_read_unaligned::<u32>(&range(4, 4)?) as usize;
     let head = range(8, length)?;
-    if head.first() != Some(&VERSION) {
-        return Err(Error::in_file(path, format_args!("this Ledgerline reads only arrays of version {VERSION}")));
-    }
-    let head: Head = postcard::from_bytes(&head).map_err(|error| Error::in_file(path, error))?;
+    let read = match head.first() {
+        Some(&PLAIN) => postcard::from_bytes::<Head>(&head).map(|head| (head, None)),
+        Some(&WITH_UNIT) => postcard::from_bytes(&head).map(|(head, unit)| (head, Some(unit))),
+        _ => return Err(Error::in_file(path, format_args!("this Ledgerline reads arrays up to version {WITH_UNIT}"))),
+    };
+    let (head, unit) = read.map_err(|error| Error::in_file(path, error))?;
     let cells_bytes = head.shape.iter().try_fold(head.cell_bytes, |bytes, &side| bytes.checked_mul(side));
     if ![1, 4, 8].contains(&head.cell_bytes) || cells_bytes != Some(file.len() as usize - 8 - length) {
         return Err(Error::in_file(path, "the array is damaged or cut short. Write it again"));
@@ -77,7 +82,7 @@ pub(super) fn open(path: &Path, file: Bytes) -> Result<(Header, Box<dyn Reader>)
         has_control_points: false,
         has_mask: false,
         crs: Crs::from_text(&head.crs).map_err(|what| Error::in_file(path, what))?,
-        notes: Notes { nodata: head.has_gaps.then_some(f64::NAN), ..Notes::default() },
+        notes: Notes { nodata: head.has_gaps.then_some(f64::NAN), unit, ..Notes::default() },
     };
     Ok((header, Box::new(Array { path: path.into(), file, cells_from: 8 + length, head })))
 }
