@@ -32,17 +32,12 @@ fn started(runtime: &io::Result<Runtime>) -> Result<&Runtime> {
     runtime.as_ref().map_err(|error| Error::Failed(error.to_string()))
 }
 
-/// That of buckets.
-pub(crate) fn runtime() -> Result<&'static Runtime> {
-    started(&BUCKETS)
-}
-
 /// Does `work` with a bucket.
 pub(crate) async fn within<T: Send + 'static>(
     limit: Duration,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {
-    within_on(runtime()?, limit, work).await
+    within_on(started(&BUCKETS)?, limit, work).await
 }
 
 /// Does `work` with any place. In a folder it keeps its turn until it has really ended.
