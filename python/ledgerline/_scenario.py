@@ -87,7 +87,11 @@ def _sorted(table: Mapping[Any, object], keys: _Keys) -> list[tuple[str, object]
     """Equal dicts give one text. The terrain comes first, since plain arrays take their place from it."""
     items = [(str(key), value) for key, value in table.items()]
     # The order of a matrix is that of its members' names.
-    return items if keys[:1] == ("matrix",) and len(keys) < 3 else sorted(items, key=lambda item: (item[0] != "terrain", item[0]))
+    return (
+        items
+        if keys[:1] == ("matrix",) and len(keys) < 3
+        else sorted(items, key=lambda item: (item[0] != "terrain", item[0]))
+    )
 
 
 def _transform(raster: Raster, rows: int, keys: _Keys) -> list[float]:

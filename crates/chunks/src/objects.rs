@@ -91,7 +91,12 @@ pub(crate) fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
     read_if(&Visit::current(), path, range, |_| true)
 }
 
-fn read_if(visit: &Visit, path: &Path, range: Range<u64>, is_right: impl FnOnce(Version) -> bool) -> io::Result<Vec<u8>> {
+fn read_if(
+    visit: &Visit,
+    path: &Path,
+    range: Range<u64>,
+    is_right: impl FnOnce(Version) -> bool,
+) -> io::Result<Vec<u8>> {
     let (buckets, (bucket, key)) = visit.reach(path)?;
     if range.is_empty() {
         return Ok(Vec::new());
@@ -106,10 +111,9 @@ fn read_if(visit: &Visit, path: &Path, range: Range<u64>, is_right: impl FnOnce(
 /// Fails if an object that this call has hashed now has other bytes. A server that doesn't answer fails nothing.
 pub fn check_unchanged() -> io::Result<()> {
     let visit = Visit::current();
-    let hashed =
-        Vec::from_iter(visit.pinned.lock().iter().filter_map(|(path, (version, hash))| {
-            Some((Object { visit: visit.clone(), path: path.clone(), bytes: version.bytes }, (*hash)?))
-        }));
+    let hashed = Vec::from_iter(visit.pinned.lock().iter().filter_map(|(path, (version, hash))| {
+        Some((Object { visit: visit.clone(), path: path.clone(), bytes: version.bytes }, (*hash)?))
+    }));
     let check = |(object, hash): &(Object, Hash)| match object.read(0..1) {
         Err(error) if error.kind() == ErrorKind::InvalidData => {
             // The same bytes can get another tag when they are uploaded again.
@@ -137,7 +141,10 @@ fn try_listing(folder: &Path) -> Listed {
     let visit = Visit::current();
     let list = || {
         check_listings()?;
-        visit.reach(folder).and_then(|(buckets, (bucket, prefix))| buckets.list(&bucket, &prefix)).map_err(about(folder))
+        visit
+            .reach(folder)
+            .and_then(|(buckets, (bucket, prefix))| buckets.list(&bucket, &prefix))
+            .map_err(about(folder))
     };
     let once = visit.listed.lock().entry(folder.into()).or_default().clone();
     once.get_or_init(|| list().map(Arc::new).map_err(Arc::new)).clone()

@@ -194,7 +194,8 @@ impl Client {
                     told => told.ok(),
                 };
                 let has_ended = told.as_ref().is_some_and(|(kind, _)| *kind == CONCLUDED);
-                let attend = |py: Python| told.map(|it| tell.call1(py, it)).transpose().and_then(|_| py.check_signals());
+                let attend =
+                    |py: Python| told.map(|it| tell.call1(py, it)).transpose().and_then(|_| py.check_signals());
                 Python::try_attach(attend).transpose()?;
                 let is_late = |seconds: f64| began.elapsed().as_secs_f64() >= seconds.max(SIGNALS_EVERY.as_secs_f64());
                 if !has_ended && seconds.is_some_and(is_late) {

@@ -126,14 +126,16 @@ pub fn unit_ratio(stated: &str, wanted: &str) -> Option<f64> {
         (stated.dimension == wanted.dimension).then_some(stated.size / wanted.size)
     };
     // Other words may follow a unit, as in `m NAP`, but a number before it is a factor.
-    let of_label = |text: &str| Unit::given(text).or_else(|| Label::read(text).unit().filter(|_| split_factor(text).is_none()));
+    let of_label =
+        |text: &str| Unit::given(text).or_else(|| Label::read(text).unit().filter(|_| split_factor(text).is_none()));
     by(Unit::of_wind).or_else(|| by(of_label)).or_else(|| Some(time_s(stated)? / time_s(wanted)?))
 }
 
 /// The cells of the map with this name and these bytes, and its transform.
 #[pyfunction]
 pub fn read_map<'py>(py: Python<'py>, name: &str, bytes: &[u8]) -> PyResult<(Bound<'py, PyArray2<f32>>, [f64; 6])> {
-    let (grid, cells) = aside(py, (name, io::MemoryFile::new(bytes.into())), false, |file, _| Ok(io::all_cells(file)?))?;
+    let (grid, cells) =
+        aside(py, (name, io::MemoryFile::new(bytes.into())), false, |file, _| Ok(io::all_cells(file)?))?;
     let (shape, transform) = place(&grid);
     Ok((PyArray1::from_vec(py, cells).reshape(shape)?, transform))
 }

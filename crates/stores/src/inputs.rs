@@ -57,7 +57,8 @@ impl S3Inputs {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             Ok((builder.worker_threads(2).thread_name("inputs").enable_all().build()?, Semaphore::new(TURNS).into()))
         };
-        let (runtime, turns) = self.threads.get_or_init(start).as_ref().map_err(|why| io::Error::other(why.to_string()))?;
+        let (runtime, turns) =
+            self.threads.get_or_init(start).as_ref().map_err(|why| io::Error::other(why.to_string()))?;
         let ((tell, told), turns) = (std::sync::mpsc::channel(), turns.clone());
         runtime.spawn(async move {
             let _turn = turns.acquire().await;
