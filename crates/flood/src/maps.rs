@@ -55,7 +55,7 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
             MapKind::Ground => {}
         }
     }
-    refine(flow, model, (&water_map(model, basin, String::new(), DEPTH, end_s).planes, &[]), last);
+    refine(flow, model, (&water_map(model, basin, String::new(), DEPTH, end_s).planes, &[], &[]), last);
     refine_greatest(flow, model, basin, greatest);
     dams::check(flow, model, &record_map(model, basin, String::new(), Line::Depth, end_s).planes);
     // This also completes the records of a continued run, and a run that continues this one needs it.
@@ -78,10 +78,13 @@ fn refine_greatest(flow: &mut Flow, model: &Arc<Model>, basin: &Basin, maps: Vec
     let (end_s, mut least) = (model.scenario.duration_s, vec![basin.deepest.planes()]);
     if let Some((first, _)) = maps.first().filter(|_| Deepest::counts(model, end_s)) {
         let mut last = water_map(model, basin, format!("last depths for {}", first.file), DEPTH, end_s);
-        refine(flow, model, (&last.planes.clone(), &[]), [(&mut last, Quantity::Depth)]);
+        refine(flow, model, (&last.planes.clone(), &[], &[]), [(&mut last, Quantity::Depth)]);
         least.push(last.planes);
     }
-    refine(flow, model, (&record_map(model, basin, String::new(), Line::Depth, end_s).planes, &least), maps);
+    let record = |line| record_map(model, basin, String::new(), line, end_s).planes;
+    let has_flow = maps.iter().any(|(_, quantity)| matches!(quantity, Quantity::Speed2 | Quantity::Hazard2));
+    let lines = [Line::Speed2, Line::Hazard2].into_iter().filter(|_| has_flow && model.scenario.subgrid.is_some());
+    refine(flow, model, (&record(Line::Depth), &least, &Vec::from_iter(lines.map(record))), maps);
 }
 
 /// Writes the snapshots of the basin's time, which leave the nodes as the run goes on.
@@ -121,7 +124,7 @@ pub fn write_snapshots(flow: &mut Flow, model: &Arc<Model>, basin: &mut Basin, t
         });
         let mut counted = counts.then(|| depths("counted depth"));
         let all = maps.iter_mut().zip(quantities.copied()).chain(counted.iter_mut().zip([Quantity::Depth]));
-        refine(flow, model, (&depths("depth").planes, &[]), all);
+        refine(flow, model, (&depths("depth").planes, &[], &[]), all);
         counted.inspect(|depths| basin.deepest.take(flow, &depths.planes));
         flow.export_now(|flow| write_maps(flow, &scenario.mapped_terrain(time_s), &maps))
     })

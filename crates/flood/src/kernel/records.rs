@@ -81,7 +81,11 @@ impl Lines {
     /// Those that a scenario needs.
     pub fn of(scenario: &Scenario) -> Self {
         let mut lines = Self { places: [None; _], count: 0 };
-        for line in ALL.into_iter().filter(|line| line.map().is_none_or(|map| scenario.maps.contains(&map))) {
+        let (is_mapped, flows) =
+            (|line: &Line| line.map().is_none_or(|map| scenario.maps.contains(&map)), [Line::Speed2, Line::Hazard2]);
+        // On pixels, either of those is drawn from both.
+        let needs_both = scenario.subgrid.is_some() && flows.iter().any(is_mapped);
+        for line in ALL.into_iter().filter(|line| is_mapped(line) || needs_both && flows.contains(line)) {
             lines.places[line as usize] = Some(lines.count);
             lines.count += 1;
         }

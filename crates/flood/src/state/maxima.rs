@@ -41,8 +41,8 @@ pub fn from_s(state: &KeptState, scenario: &Scenario, end_s: f64) -> Result<f64>
             .into());
     }
     let is_lacking = |&line: &Line| !state.has(&format!("end/{}", record_map(line).0));
-    let lacking =
-        Vec::from_iter(Lines::of(scenario).iter().filter(is_lacking).filter_map(Line::map).map(MapKind::name));
+    let lacking = Lines::of(scenario).iter().filter(is_lacking).filter_map(Line::map);
+    let lacking = Vec::from_iter(lacking.filter(|map| scenario.maps.contains(map)).map(MapKind::name));
     if lacking.is_empty() {
         return Ok(from_s);
     }

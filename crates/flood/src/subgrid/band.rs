@@ -5,6 +5,7 @@ use std::ops::Range;
 use ledgerline::Result;
 use ledgerline_flood_io::{Field, Pixels, Raster, Scenario, Window};
 
+use super::gates::{Pixel, Surroundings};
 use super::outlets::Outlets;
 use crate::ground::OUTSIDE;
 use crate::kernel::U;
@@ -13,6 +14,16 @@ use crate::kernel::U;
 const HIDING_M: f32 = 0.3;
 /// Ground that stands over a strip by this share of a pixel's width turns the water. Lower ground holds it back.
 const WALL: f64 = 0.5;
+
+/// A gap of under this share of a pixel is rounding.
+const HAIR: f32 = 0.01;
+
+/// The highest of a cell's pixels that is over the next one by more than a wall's height.
+fn top_of_wall(heights: &[f32], side: usize, wall_m: f32) -> f32 {
+    let pairs =
+        heights.chunks(side).flat_map(|row| row.iter().zip(&row[1..])).chain(heights.iter().zip(&heights[side..]));
+    pairs.filter(|(a, b)| (*a - *b).abs() > wall_m).fold(f32::MIN, |top, (a, b)| top.max(a.max(*b)))
+}
 
 /// The ground under some rows of cells.
 pub struct Band {
@@ -32,6 +43,10 @@ pub struct Band {
     /// Manning's n, if it varies.
     manning: Option<Pixels>,
     outlets: Outlets,
+    /// The top of each cell's highest wall, or the least number if it has none.
+    tops: Vec<f32>,
+    /// They are read if any has one.
+    surroundings: Option<Surroundings>,
 }
 
 /// A strip that one face gives to the next.
@@ -53,6 +68,10 @@ impl Band {
         let mut heights = Pixels::read(pixels, side, cells)?;
         let floors = Vec::from_iter((0..cells.cells()).map(|cell| heights.of(cell)[heights.lowest(cell)]));
         let beds = Vec::from_iter((0..cells.cells()).map(|cell| bed(cell).unwrap_or(floors[cell])));
+        let wall_m = (WALL * pixels.grid().cell_m()) as f32;
+        let tops = Vec::from_iter((0..beds.len()).map(|cell| top_of_wall(heights.of(cell), side, wall_m)));
+        let has_wall = tops.iter().any(|top| (f32::MIN.next_up()..OUTSIDE).contains(top));
+        let surroundings = has_wall.then(|| Surroundings::read(pixels, cells.refined(side))).transpose()?;
         let inside = (0..beds.len()).filter(|&cell| beds[cell] < OUTSIDE);
         let mut lowest = vec![[0; 2]; beds.len()];
         for cell in inside.clone() {
@@ -65,7 +84,6 @@ impl Band {
             Field::Raster(raster) => Some(Pixels::read(raster, side, cells)?),
             Field::Uniform(_) => None,
         };
-        let wall_m = (WALL * pixels.grid().cell_m()) as f32;
         Ok(Self {
             side,
             cols: cells.cols,
@@ -77,6 +95,8 @@ impl Band {
             passes,
             manning,
             outlets: Outlets::default(),
+            tops,
+            surroundings,
         })
     }
 
@@ -113,7 +133,9 @@ impl Band {
         for (line, strip) in strips[..side].iter_mut().enumerate() {
             let Some(beside) = self.beside(layer, cells, line) else { continue };
             let [a, b] = beside.map(|(cell, pixel)| self.passes.of(cell)[pixel]);
-            (*strip, sill) = (over_bed(self.strip(layer, line, beside, a.max(b))), sill.min(a.max(b) - bed));
+            let [height, per_n] = self.strip(layer, line, beside, a.max(b));
+            let wall = if beside[0].0 == beside[1].0 { height } else { self.across_line(layer, cells, line, a.max(b)) };
+            (*strip, sill) = (over_bed([height.max(wall), per_n]), sill.min(a.max(b) - bed));
         }
         // At an outlet, the face goes on over nodata as it was at its last pixel.
         for is_last in [false, true].into_iter().filter(|&is_last| self.outlets.ends(layer, cells[1], is_last)) {
@@ -137,7 +159,47 @@ impl Band {
             (0..side).for_each(|strip| strips[strip] = gained[(2 * strip + 1) * count / (2 * side)]);
         }
         strips[0][0] = sill;
-        Some((strips, (count - side) as f32 / side as f32))
+        let Some((width, top)) = (sill <= HIDING_M).then(|| self.gate(layer, cells, bed + sill)).flatten() else {
+            return Some((strips, (count - side) as f32 / side as f32));
+        };
+        let low = strips[..side].partition_point(|strip| strip[0] <= sill.midpoint(top - bed));
+        let open = if width < HAIR { 0 } else { (width.round() as usize).clamp(1, side) };
+        let highest = strips[low - 1];
+        strips[low.min(open)..open].fill(highest);
+        strips[open..side].iter_mut().for_each(|strip| strip[0] = top - bed);
+        Some((strips, if open == 0 { 0.0 } else { width / open as f32 - 1.0 }))
+    }
+
+    /// If a [straight, thin wall](super::gates) parts two `cells`, the pixels of its gap that their face has, and its top. The
+    /// face has a `sill`. It opens no face that the passes shut, so the next one takes that one's part.
+    fn gate(&self, layer: usize, cells: [usize; 2], sill: f32) -> Option<(f32, f32)> {
+        let (side, aside, is_south) = (self.side, if layer == U { self.cols } else { 1 }, layer != U);
+        let rows = [cells.map(|cell| cell - aside), cells.map(|cell| cell + aside)];
+        let six = || rows.into_iter().flatten().chain(cells);
+        let top = six().map(|cell| self.tops[cell]).fold(f32::MIN, f32::max);
+        if top <= sill + self.wall_m || top >= OUTSIDE || six().any(|cell| self.floors[cell] >= sill.midpoint(top)) {
+            return None;
+        }
+        let corner = |cell: usize| -> Pixel { [cell % self.cols, cell / self.cols].map(|at| (at * side) as isize) };
+        let (ends, [col, row]) = ([cells[1], rows[1][1]].map(corner), corner(rows[0][0]));
+        let [down, across] = if is_south { [2, 3] } else { [3, 2] }.map(|count| count * side);
+        let (near, middle) = (Window { row, col, rows: down, cols: across }, sill.midpoint(top));
+        let wall = self.surroundings.as_ref()?.wall(ends, near, middle.into(), side)?;
+        let side_of = |cell: usize| wall.side([0, 1].map(|axis| corner(cell)[axis] + self.lowest[cell][axis] as isize));
+        if side_of(cells[0]) == side_of(cells[1]) {
+            return None;
+        }
+        let more = rows.map(|others| {
+            let flanks = [0, 1].map(|at| ([cells[at].min(others[at]), cells[at].max(others[at])], !is_south));
+            let mut next =
+                flanks.into_iter().chain([(others, is_south)]).filter(|([a, b], _)| side_of(*a) != side_of(*b));
+            if next.all(|([first, _], is_south)| self.passes.sill(first, is_south) > middle) {
+                side as f64
+            } else {
+                0.0
+            }
+        });
+        Some((wall.open(ends, side_of(cells[usize::from(!is_south)]), more) as f32, top))
     }
 
     /// The strips of the face between two `cells` that belong to the next face in line, between two `others`. A bank hides
@@ -211,6 +273,26 @@ impl Band {
             (0..self.side / 2).map(both).fold(pass, f32::max)
         };
         if straight > pass + self.wall_m { straight.min(slanting(1)).min(slanting(-1)) } else { straight }
+    }
+
+    /// The top of any thin wall that stands across a line, between the face and where that comes abreast of a cell's lowest pixel.
+    /// Water that gets behind such a wall has come through a gap, which has strips of its own.
+    fn across_line(&self, layer: usize, cells: [usize; 2], line: usize, pass: f32) -> f32 {
+        let ([along, across], mut top) = (self.steps(layer), f32::MIN);
+        for (cell, is_before) in cells.into_iter().zip([true, false]) {
+            let from_face = |step: usize| if is_before { self.side - 1 - step } else { step };
+            let (lowest, mut behind) = (from_face(self.lowest[cell][usize::from(along > 1)]), OUTSIDE);
+            for step in (0..self.side).rev() {
+                let pixel = line * across + from_face(step) * along;
+                let (height, is_on_the_way) =
+                    (self.heights.of(cell)[pixel], step < lowest + usize::from(2 * step < self.side));
+                if is_on_the_way && height < OUTSIDE && height > pass.max(behind) + HIDING_M {
+                    top = top.max(height);
+                }
+                behind = behind.min(self.passes.of(cell)[pixel]);
+            }
+        }
+        top
     }
 
     /// The highest pixel in a line between the centres of two cells, given its `first` place in each and the step `along`

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ledgerline::{Flow, Result};
 use ledgerline_flood_io::{Map, Plane, Planes, Subgrid, Window};
 
+use super::shares::Shares;
 use super::surface::{self, Surface};
 use crate::{Model, survey};
 
@@ -29,20 +30,21 @@ pub enum Quantity {
 }
 
 /// Puts some maps on the pixels, if the terrain is sub-grid. `depths` says where their water is, and each plane is a block's.
-/// A pixel is at `least` as deep as in some maps that are on the pixels already.
+/// A pixel is at `least` as deep as in some maps that are on the pixels already. Maps of the greatest speed and hazard need the
+/// records of both, as `peaks`.
 pub fn refine<'a>(
     flow: &mut Flow,
     model: &Arc<Model>,
-    (depths, least): (&Planes, &[Planes]),
+    (depths, least, peaks): (&Planes, &[Planes], &[Planes]),
     maps: impl IntoIterator<Item = (&'a mut Map, Quantity)>,
 ) {
     let (maps, layout) = (Vec::from_iter(maps), model.settings.layout);
     let Some(&Subgrid { side, .. }) = model.scenario.subgrid.as_ref().filter(|_| !maps.is_empty()) else { return };
-    let layers = [depths].into_iter().chain(maps.iter().map(|(map, _)| &map.planes));
+    let layers = [depths].into_iter().chain(maps.iter().map(|(map, _)| &map.planes)).chain(peaks);
     let layers = Vec::from_iter(layers.map(|planes| by_block(model, planes, 1)));
     let least = Vec::from_iter(least.iter().map(|planes| by_block(model, planes, side)));
     let rules = Arc::<[_]>::from_iter(maps.iter().map(|(map, quantity)| (*quantity, map.absent)));
-    let (time_s, mut refined) = (maps[0].0.time_s, Vec::new());
+    let (time_s, count, mut refined) = (maps[0].0.time_s, layers.len(), Vec::new());
     for (index, &Plane { tile, cells, .. }) in &layers[0] {
         let mut near = Vec::new();
         for block in survey::blocks_over(layout, cells.grown(REACH)) {
@@ -54,7 +56,7 @@ pub fn refine<'a>(
         let reads = Vec::from_iter(near.iter().map(|(_, plane)| plane).chain(&least).map(|plane| plane.tile.read()));
         let (model, rules, window) = (Arc::clone(model), Arc::clone(&rules), cells.grown(REACH));
         flow.task("map pixels", (reads, pixels.update()), move |(tiles, pixels)| {
-            let mut layers = vec![vec![0.0; window.cells()]; 1 + rules.len()];
+            let mut layers = vec![vec![0.0; window.cells()]; count];
             let (mut tiles, mut least_m) = (tiles.into_iter(), vec![0.0; pixels.len() / rules.len()]);
             for ((layer, plane), tile) in near.iter().zip(&mut tiles) {
                 copy(plane, tile, window, &mut layers[*layer]);
@@ -87,7 +89,7 @@ pub(super) fn copy(plane: &Plane, tile: &[f32], window: Window, values: &mut [f3
 }
 
 /// Fills the `pixels` under a block's `own` cells, which are zeros, one map after another. The `layers` have the depths and then each map's
-/// values, with the cells within [`REACH`]. The `rules` have each map's quantity, and its value on dry ground.
+/// values and any peaks, with the cells within [`REACH`]. The `rules` have each map's quantity, and its value on dry ground.
 /// Each pixel has at `least` some depth.
 fn paint(
     model: &Model,
@@ -108,9 +110,9 @@ fn paint(
     let Surface { depths, stored, borrowed, .. } = Surface::new(&model.scenario, (side, time_s), window, &layers[0])?;
     let mut own_depths = depths.clone();
     borrowed.iter().for_each(|&[cell, pixel, _]| own_depths.of_mut(cell)[pixel] = 0.0);
-    let channels = Vec::from_iter(
-        (0..window.cells()).map(|at| (layers[0][at] > 0.0).then(|| Shares::of(own_depths.of(at), stored[at]))),
-    );
+    let peaks2 = |at: usize| Some(layers[1 + rules.len()..].first_chunk()?.each_ref().map(|peaks2| peaks2[at]));
+    let shares = |at: usize| (layers[0][at] > 0.0).then(|| Shares::of(own_depths.of(at), stored[at], peaks2(at)));
+    let channels = Vec::from_iter((0..window.cells()).map(shares));
     let maps = rules.iter().zip(&layers[1..]);
     let maps = Vec::from_iter(
         maps.map(|(&(quantity, dry), values)| (quantity, dry, tamed(quantity, (values, window.cols), &channels))),
@@ -129,7 +131,7 @@ fn paint(
         let around = [cell - window.cols, cell, cell + window.cols].into_iter().flat_map(|at| at - 1..=at + 1);
         let deeper = |a: usize, b: usize| if layers[0][b] > layers[0][a] { b } else { a };
         let source = if depth > most { around.fold(source, deeper) } else { source };
-        let Some(shares) = channels[source].filter(|_| depth > 0.0) else { continue };
+        let Some(shares) = channels[source].as_ref().filter(|_| depth > 0.0) else { continue };
         for (map, &(quantity, dry, ref values)) in maps.iter().enumerate() {
             pixels[map * len + to] = match quantity {
                 Quantity::Depth => depth,
@@ -154,47 +156,15 @@ fn tamed<'a>(quantity: Quantity, (values, cols): (&'a [f32], usize), channels: &
     if !matches!(quantity, Quantity::Speed2 | Quantity::Hazard2) {
         return tamed;
     }
-    let greatest = |at: usize| channels[at].map_or(0.0, |shares| values[at] * shares.at(quantity, shares.deepest));
+    let greatest =
+        |at: usize| channels[at].as_ref().map_or(0.0, |shares| values[at] * shares.at(quantity, shares.deepest));
     for (at, shares) in channels.iter().enumerate().take(values.len() - cols - 1).skip(cols + 1) {
-        let Some(shares) = shares.filter(|shares| shares.speed2 > shares.velocity2) else { continue };
+        let Some(shares) = shares.as_ref().filter(|shares| shares.seen2 < 1.0) else { continue };
         let around = [at - cols, at, at + cols].into_iter().flat_map(|at| at - 1..=at + 1).filter(|&other| other != at);
         let (own, most) = (greatest(at), around.map(greatest).fold(0.0, f32::max));
         if own > most {
-            tamed.to_mut()[at] *= (most / own).max(shares.velocity2 / shares.speed2);
+            tamed.to_mut()[at] *= (most / own).max(shares.seen2);
         }
     }
     tamed
-}
-
-/// How a cell's pixels share its flow.
-#[derive(Clone, Copy)]
-struct Shares {
-    /// The greatest of their depths.
-    deepest: f32,
-    /// The square of the velocity at a depth of 1 m, over that of the cell's faces.
-    velocity2: f32,
-    /// Likewise for the cell's speed, which is its discharge over all that it stores, even behind a bank.
-    speed2: f32,
-    /// Likewise for the hazard.
-    hazard2: f32,
-}
-
-impl Shares {
-    fn of(depths: &[f32], stored: f32) -> Self {
-        let flow = depths.iter().map(|depth| depth * depth.sqrt()).sum::<f32>().max(1e-12);
-        let [velocity2, speed2, hazard2] =
-            [depths.iter().sum(), stored, depths.len() as f32].map(|sum| (sum / flow) * (sum / flow));
-        Self { deepest: depths.iter().copied().fold(0.0, f32::max), velocity2, speed2, hazard2 }
-    }
-
-    /// A quantity at a pixel of some depth, over its cell's.
-    fn at(&self, quantity: Quantity, depth: f32) -> f32 {
-        let flowing = depth.min(self.deepest);
-        match quantity {
-            Quantity::Velocity => (flowing * self.velocity2).sqrt(),
-            Quantity::Speed2 => flowing * self.speed2,
-            Quantity::Hazard2 => flowing * flowing * flowing * self.hazard2,
-            Quantity::Depth | Quantity::Time(_) => 1.0,
-        }
-    }
 }

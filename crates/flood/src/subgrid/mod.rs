@@ -7,9 +7,11 @@
 mod band;
 pub mod dams;
 pub mod deepest;
+mod gates;
 pub mod maps;
 pub mod notches;
 pub mod openings;
 pub mod outlets;
+mod shares;
 mod surface;
 pub mod tables;

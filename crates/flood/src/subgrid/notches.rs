@@ -11,6 +11,7 @@ use ledgerline::grid::Block;
 use ledgerline_flood_io::{Cell, Scenario, Window};
 use parking_lot::Mutex;
 
+use super::gates::FOLLOWED;
 use super::tables::{self, Form, Tables};
 use crate::Model;
 use crate::ground::{self, Ground};
@@ -21,6 +22,8 @@ use crate::kernel::{DEPTH, storage};
 pub struct Stair {
     /// The places in the tile that have been cut, with their floors.
     floors: BTreeMap<usize, f64>,
+    /// Likewise in a wider window, which has all that the tables depend on.
+    near: Vec<(usize, f64)>,
     values: Vec<f32>,
 }
 
@@ -29,22 +32,26 @@ pub struct Stair {
 pub struct Notches(Mutex<Option<Arc<Stair>>>);
 
 impl Notches {
-    /// The stair of the moments before a time, if the terrain is sub-grid and any breach has cut the tile by then.
+    /// The stair of the moments before a time, if the terrain is sub-grid and any breach has cut the tile or near it by then.
     pub fn at(&self, model: &Model, block: &Block, ground: Ground<'_>, time_s: f64) -> Result<Option<Arc<Stair>>> {
-        let (scenario, mut floors) = (&model.scenario, BTreeMap::new());
-        for (at, floor_m) in scenario.subgrid.iter().flat_map(|_| scenario.notch_floors(ground::window(block), time_s))
-        {
-            floors.entry(at).and_modify(|other_m| *other_m = floor_m.min(*other_m)).or_insert(floor_m);
-        }
-        if floors.is_empty() {
+        let Some(subgrid) = &model.scenario.subgrid else { return Ok(None) };
+        // A notch beyond the tile can still change the wall that a gap in the tile goes by.
+        let (scenario, tile, reach) = (&model.scenario, ground::window(block), 1 + FOLLOWED / subgrid.side);
+        let near = Vec::from_iter(scenario.notch_floors(tile.grown(reach), time_s));
+        if near.is_empty() {
             return Ok(None);
         }
         let mut last = self.0.lock();
-        if last.as_ref().is_none_or(|last| last.floors != floors) {
-            let cut = Window::around(floors.keys().map(|at| Cell { row: at / block.stride, col: at % block.stride }));
+        if last.as_ref().is_none_or(|last| last.near != near) {
+            let (cols, mut floors) = (tile.grown(reach).cols, BTreeMap::new());
+            for (at, floor_m) in scenario.notch_floors(tile, time_s) {
+                floors.entry(at).and_modify(|other_m| *other_m = floor_m.min(*other_m)).or_insert(floor_m);
+            }
+            let cut = Window::around(near.iter().map(|(at, _)| Cell { row: at / cols, col: at % cols }));
+            let cut = Window { row: cut.row - reach as isize, col: cut.col - reach as isize, ..cut };
             let (mut values, bed) = (ground.tables.copy(), ground.bed_at(scenario, block, time_s));
-            tables::fill(model, (block, cut.grown(1), time_s), &bed, &mut [], &mut values)?;
-            *last = Some(Arc::new(Stair { floors, values }));
+            tables::fill(model, (block, cut.grown(reach), time_s), &bed, &mut [], &mut values)?;
+            *last = Some(Arc::new(Stair { near, floors, values }));
         }
         Ok(last.clone())
     }

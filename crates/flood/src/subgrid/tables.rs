@@ -14,7 +14,7 @@
 //! stands. But a pass may be one pixel wide. So all strips except the lowest are also as high as the ground on the way.
 //!
 //! A face beside a thin bank also gets the strips of the next face that are on its own side of that bank. It has no more
-//! entries for that, so its strips are wider than a pixel.
+//! entries for that, so its strips are wider than a pixel. At [a gap](super::gates) in a thin wall they may be narrower.
 
 use ledgerline::Result;
 use ledgerline::grid::{Block, prefetch};

@@ -420,3 +420,24 @@ fn a_bend_and_an_outlet_through_nodata_have_the_same_bits_however_the_flood_is_c
         assert!(assert_same_at_every_cut(&site.open(side, &keys).unwrap(), &[], &[50.0]).m3("outflow") > 1000.0);
     }
 }
+
+/// A notch changes the line that is fitted to its wall, at gaps that are several cells away.
+#[test]
+fn gaps_in_thin_walls_have_the_same_bits_however_the_flood_is_cut() {
+    let site = crate::site::Site::new([200, 80], 1.0, |cell| {
+        let beyond = cell.col as f64 - 20.2 - 0.21 * cell.row as f64;
+        if (0.0..1.0).contains(&beyond) && cell.row % 23 > 2 { 3.0 } else { 0.05 * noise(cell) }
+    });
+    let breach = |north: f64| {
+        let east = |north: f64| 21.1 + 0.21 * (200.0 - north);
+        let line = [north - 4.0, north + 4.0].map(|north| [east(north), north]);
+        format!("[[weir]]\nline = {line:?}\ncrest_m = 3\nbreach = {{ time_s = 10, crest_m = 0.1 }}\n")
+    };
+    let keys = format!(
+        "terrain = {{ files = 'bed.asc', cell_m = 2, subgrid = true }}\nduration_s = 40\nedges = 'closed'\n\
+         level = [{{ edge = 'west', level_m = [[0, 0], [10, 1.5], [40, 1.5]] }}]\ngauge = [{{ name = 'land', x = 70, y = 99 }}]\n\
+         section = [{{ name = 'land', line = [[72, 0], [72, 200]] }}]\n{}",
+        String::from_iter([164.0, 146.0, 100.0, 54.0].map(breach))
+    );
+    crate::same_bits::assert_same_at_every_cut(&site.scenario(&keys).unwrap(), &[], &[25.0]);
+}
