@@ -44,6 +44,13 @@ Now a thread that takes a call first sees to it that another is free. No lock is
 A signal must also break off an `open` on a silent mount. My first version let the call go on after 2 s. It still hung: Linux has a second look-up of a name wait, uninterruptibly, for the first, which was the listener's.
 Now the listener's thread gets a signal too. What it then sees is worthless, so a resume is refused until `--unwatched`.
 
+**Cost.** Three alternating runs on one node, under a load of 190 on 32 cores. 0.7.0 was as installed, and the new code a development build. CPU time was not taken.
+
+| µs for | 0.7.0 | now |
+| --- | --- | --- |
+| a `stat` | 12 to 14 | 15 to 21 |
+| a handled SIGUSR1 | 11 to 15 | 16 to 22 |
+
 **Not done.** The supervisor still traces a wrapper for an instant, to close its end of a filter's pipe. To let filters finish after the program would move a node's last report behind its own end.
 
 **Tests:** `python/tests/test_as_if_unwatched.py`.
