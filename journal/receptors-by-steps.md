@@ -16,6 +16,6 @@ Faces alone are not enough. A cell is wholly on the side of its centre, so a poi
 On sub-grid terrain it takes the nearest pixel of that cell. A place on the line itself counts for neither side, so a wall that is drawn on a building's outline leaves it dry.
 
 **Unknown.** Only pieces of the maps that water came near had tasks. Now a dry piece with receptors has one too, which tells dry from unknown. A receptor's answer is the greatest of its pieces', with NaN as the least.
-That costs a read of the terrain for each such piece, in each member.
+That costs a read of the terrain for each such piece, in each member. With a quarter of them in a flood, 100,000 houses on 4 million cells take 3.6 s of CPU in a development build, or 5.3 s beside a weir. The release 0.7.0 took 0.9 s.
 
 **The reach** is 50 m, up to 500 cells. A task holds its piece and twice the reach around it, which is 5 million cells at most. Beyond the reach the answer is unknown, and never dry.

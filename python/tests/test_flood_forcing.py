@@ -227,3 +227,22 @@ def test_a_forecast_takes_observations_that_end_when_it_begins():
     gauge = 'gauge = [{ name = "g", x = 5, y = 5, observed = "seen.csv" }]\n'
     fit(gauge + "keep_state = true", 300, "past")
     assert fit(gauge + 'continue_from = "past"') == fit(gauge, name="whole")
+
+
+def test_the_last_zeros_of_a_dead_logger_are_no_levels():
+    Path("seen.csv").write_text("time_s,level_m\n0,100\n60,100.1\n120,100.15\n180,0\n240,0\n")
+    assert fit('gauge = [{ name = "g", x = 5, y = 5, observed = "seen.csv" }]')["observations"] == "3"
+
+
+def test_one_column_is_not_both_the_winds_speed_and_its_bearing():
+    Path("w.csv").write_text("0,20\n60,25\n")
+    assert "one column" in wind_refusal('speed_m_s = "w.csv", from_deg = "w.csv"')
+
+
+@pytest.mark.parametrize("name", ["link.asc", "gis/DEM.ASC"])
+def test_a_grid_finds_its_prj_through_a_link_and_in_the_other_case(name):
+    Path("gis").mkdir()
+    write_grid(4, 4, 10, lambda x, y: 100, "gis/dem.asc")
+    Path("gis/dem.prj").write_bytes(subprocess.check_output(["gdalsrsinfo", "-o", "wkt_esri", "EPSG:32632"]))
+    Path(name).symlink_to("gis/dem.asc") if name == "link.asc" else Path("gis/dem.asc").rename(name)
+    assert "crs" in (solve("out", 1, f'terrain = "{name}"\nrain_mm_h = 1') / "boundaries.geojson").read_text()

@@ -86,7 +86,7 @@ pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
             && match most {
                 None => is_marker_by_itself(value),
                 // Loggers also write 0. A level may start from there, or end there, but doesn't drop to it and come back.
-                _ if value == 0.0 => around.has_dropped_out(unit),
+                _ if value == 0.0 => around.has_dropped_out(unit, quantity.is_observed()),
                 // Many a river stands at 99 m.
                 _ if is_level => around.leaps_to(value, if value == 99.0 { 0.5 } else { 0.02 }),
                 _ if value < 0.0 => value < 2.0 * least || around.leaps_to(value, 0.02),
@@ -121,10 +121,13 @@ impl Around<'_> {
         [1.0, -1.0].into_iter().any(|sign| self.neighbours().all(|other| sign * (value - other) > least))
     }
 
-    /// Whether a level of 0 between these is a logger's.
-    fn has_dropped_out(&self, unit: Unit) -> bool {
+    /// Whether a level of 0 between these is a logger's. What was observed doesn't start or end far below the rest either.
+    fn has_dropped_out(&self, unit: Unit, is_observed: bool) -> bool {
         let is_measured = self.before.len() + self.after.len() >= 8 && self.greatest_step() > 0.0;
         let is_far = self.neighbours().all(|other| other * unit.size > DROP_MAX_M);
-        self.neighbours().count() == 2 && (is_far || (is_measured && self.leaps_to(0.0, 0.0)))
+        match self.neighbours().count() {
+            2 => is_far || (is_measured && self.leaps_to(0.0, 0.0)),
+            count => count == 1 && is_far && is_observed,
+        }
     }
 }

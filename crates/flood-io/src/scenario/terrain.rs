@@ -44,6 +44,9 @@ impl Inputs<'_> {
         vertical_unit: Option<&Spanned<String>>,
     ) -> Result<(Raster, Cells)> {
         if value.get_ref().is_table() && !names_files(value.get_ref()) {
+            if let Some(text) = vertical_unit.filter(|text| height_size(text.get_ref()) != Ok(1.0)) {
+                return Err(self.document.error(text, "a generated terrain is in metres. Delete `vertical_unit`"));
+            }
             return Ok((self.basin(value)?, Cells::Pixels));
         }
         let (pixels, keys) = self.raster(value, value.get_ref(), "terrain")?;

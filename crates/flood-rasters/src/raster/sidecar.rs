@@ -34,7 +34,7 @@ pub(super) fn apply(path: &Path, header: &mut Header) -> Result<(Source, Rivals)
     if let Some((text, aux)) = placing.system.zip(aux) {
         rivals.take(&mut header.crs, Crs::from_text(&text).map_err(|what| Error::in_file(&aux, what))?);
     }
-    if let Some(prj) = beside(&[path.with_extension("prj")]).filter(|_| is_ascii || !header.crs.is_stated()) {
+    if let Some(prj) = (is_ascii || !header.crs.is_stated()).then(|| find_prj(path)).flatten() {
         let crs = Crs::from_text(&text::read_lossy(&prj)?).map_err(|what| Error::in_file(&prj, what))?;
         rivals.take(&mut header.crs, crs);
         source.unseen_prj = (!is_ascii && header.crs.is_stated()).then(|| prj.clone());
@@ -97,6 +97,17 @@ pub(super) fn has_foreign(path: &Path) -> bool {
 fn beside(paths: &[PathBuf]) -> Option<PathBuf> {
     let in_capitals = |path: &PathBuf| path.with_extension(path.extension().unwrap_or_default().to_ascii_uppercase());
     paths.iter().flat_map(|path| [path.clone(), in_capitals(path)]).find(|path| files::is_file(path))
+}
+
+/// Without its `.prj`, a raster in feet would pass for one in metres. So that may also be beside a link's target, or
+/// have its name in the other case, as on Windows.
+fn find_prj(raster: &Path) -> Option<PathBuf> {
+    let name = raster.file_name()?;
+    let others = [name.to_ascii_lowercase(), name.to_ascii_uppercase()].map(|name| raster.with_file_name(name));
+    let mut paths = Vec::from_iter([raster.to_owned(), files::followed(raster)].into_iter().chain(others));
+    paths.iter_mut().for_each(|path| _ = path.set_extension("prj"));
+    paths.dedup();
+    beside(&paths)
 }
 
 fn read_aux(path: &Path) -> Result<(Notes, Placing)> {

@@ -176,14 +176,15 @@ impl Inputs<'_> {
         let (value, mut requirements) = (at.get_ref(), Vec::new());
         let (air, drag) = if value.get("file").or(value.get("files")).is_none() {
             let SeriesKeys { speed_m_s, from_deg, drag } = self.keys(at, value, KEY)?;
+            let is_one_file = speed_m_s == from_deg && (speed_m_s.is_str() || speed_m_s.is_table());
             let speed_m_s = self.series(&Spanned::new(at.span(), speed_m_s), &WIND_SPEED)?;
-            (
-                Air::Uniform {
-                    speed_m_s,
-                    from_deg: unwound(&self.series(&Spanned::new(at.span(), from_deg), &BEARING)?),
-                },
-                drag,
-            )
+            let from_deg = self.series(&Spanned::new(at.span(), from_deg), &BEARING)?;
+            if is_one_file && speed_m_s.points() == from_deg.points() {
+                let what =
+                    "`wind` has one column as both its speed and its bearing. Give each its own `column` or file";
+                return Err(self.document.error(at, what));
+            }
+            (Air::Uniform { speed_m_s, from_deg: unwound(&from_deg) }, drag)
         } else {
             let keys: GridKeys = self.keys(at, value, KEY)?;
             if keys.east.is_some() != keys.north.is_some() || keys.east.is_none() && keys.pressure.is_none() {
