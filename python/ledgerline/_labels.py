@@ -108,6 +108,10 @@ def _text(label: object) -> str:
     return label.decode() if isinstance(label, bytes) else str(label)
 
 
+def _is_pints(given: object) -> bool:
+    return type(given).__module__.partition(".")[0] == "pint"
+
+
 def unit_of(given: Any) -> str:
     """The unit that it states, as an attribute or as a quantity of pint's or astropy's, or nothing."""
     own = attributes(given)
@@ -116,11 +120,12 @@ def unit_of(given: Any) -> str:
     held = [] if hasattr(given, "columns") or hasattr(given, "iloc") else [getattr(inner, "unit", None)]
     held += [getattr(inner, "units", None)] if held else []
     label = next((it for it in (*held, own.get("units"), own.get("unit")) if it is not None), "")
-    return format(label, "~") if type(label).__module__.startswith("pint") else _text(label).strip()
+    return format(label, "~") if _is_pints(label) else _text(label).strip()
 
 
 def numbers(given: Any, what: str) -> NDArray[Any]:
     """The values, unpacked, with NaN for all that is masked or marked as missing."""
+    given = given.magnitude if _is_pints(given) else given
     has_masked_rows = isinstance(given, list | tuple) and any(map(np.ma.isMaskedArray, given))
     array = np.ma.array(given) if has_masked_rows else with_mask(given)
     values, own = np.asarray(array), attributes(given)

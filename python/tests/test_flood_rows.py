@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import rasterio
 import xarray
-from floods import centres
+from floods import assert_same_results, centres
 from ledgerline.flood import Raster, run
 
 east, north = centres(60, 60, 1)
@@ -24,10 +24,9 @@ def test_a_plain_array_beside_a_file_whose_rows_start_in_the_south_is_refused(te
             run(keys)
 
 
-def test_an_array_whose_own_coordinates_start_in_the_south_is_refused():
+def test_an_array_whose_own_coordinates_start_in_the_south_is_turned_over():
     keys = {"terrain": Raster(20 + ROUGH, 1), "edges": "closed", "duration_s": 1}
     depths = xarray.DataArray(ROUGH, {"y": north[:, 0], "x": east[0]}, ("y", "x"))
-    with pytest.raises(ValueError, match="don't start in the north-west"):
-        run({**keys, "initial_depth": depths.sortby("y")})
-    for usable in depths.sortby("y", ascending=False), xarray.DataArray(ROUGH):
-        run({**keys, "initial_depth": usable})
+    right = run({**keys, "initial_depth": ROUGH})
+    for usable in depths.sortby("y"), depths.sortby("y", ascending=False), xarray.DataArray(ROUGH):
+        assert_same_results(run({**keys, "initial_depth": usable}), right)
