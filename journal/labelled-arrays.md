@@ -17,4 +17,8 @@ and the reader checks that they cover the terrain. Whole numbers from 0 or 1 sti
 
 We feared that the CSV reader would refuse many tables that had worked. Of 15 plain pairs of headings it took 11, such as `t,q` and `flow,time`. It refuses `a,b`, `time_s,upper`, and dated values with no unit, each with a remedy.
 
-**What it can't know.** xarray may keep `units` through arithmetic, so values that the user has converted are converted again, as they would be in a file. `valid_range` is ignored, since xarray leaves it in packed units.
+**What we got wrong first.** A model that tried to break this found three new faults. Sorting a dict's keys, for tokens, reordered `reduce`, and gave a median of maxima. xarray keeps `units` through arithmetic, so `feet * 0.3048` was converted again.
+And an array on the terrain's own coordinates was refused or moved if a `Raster` had put the terrain elsewhere. Now `reduce` keeps its order, and such an array lies on the terrain. An attribute that would change the values
+counts only while the array has its file's `encoding`, which arithmetic drops. Otherwise it is in doubt, and refused.
+
+**What it can't know.** Arithmetic in place keeps the encoding, so the attribute is then believed. `valid_range` is ignored, since xarray leaves it in packed units.

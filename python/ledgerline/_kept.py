@@ -59,6 +59,7 @@ class State:
         own, cells = mapped if self._changed_depth is None else self._changed_depth, _labels.cells(depth, what)
         if (found := cells.on(_labels.Grid(own.shape, transform))) is None:
             raise ValueError(f"{what} has coordinates that are not the centres of the state's cells")
+        _labels.refuse_a_stale_unit(depth, "m", what)
         new = _labels.in_unit(found[0], cells.unit, "m", what).astype(np.float32)
         if json.loads(self._files[_INDEX]).get("subgrid"):
             raise ValueError("the depths of sub-grid cells can't be changed")

@@ -51,6 +51,15 @@ class Cells(NamedTuple):
             return None
         return np.ascontiguousarray(self.values[:: steps[0] or 1, :: steps[1] or 1]), all(steps)
 
+    def beside(self, other: "Cells") -> NDArray[Any] | None:
+        """The values in the order of another array, if that has the same coordinates."""
+        steps = []
+        for own, its in zip(self.axes, other.axes, strict=True):
+            if own.centres is None or its.centres is None or own.says_nothing():
+                return None
+            steps += [step for step in (1, -1) if np.array_equal(own.centres[::step], its.centres)][:1]
+        return np.ascontiguousarray(self.values[:: steps[0], :: steps[1]]) if len(steps) == 2 else None
+
     def own_transform(self) -> list[float] | None:
         """Where its coordinates put it, if they leave no doubt."""
         y, x = (axis.edge_and_step(has_crs=bool(self.crs)) for axis in self.axes)
@@ -121,6 +130,22 @@ def unit_of(given: Any) -> str:
     held += [getattr(inner, "units", None)] if held else []
     label = next((it for it in (*held, own.get("units"), own.get("unit")) if it is not None), "")
     return format(label, "~") if _is_pints(label) else _text(label).strip()
+
+
+def may_be_stale(given: object) -> bool:
+    """Whether its attributes may be older than its values. Arithmetic keeps them, and drops a file's `encoding`."""
+    return (hasattr(given, "dims") or hasattr(given, "iloc")) and not getattr(given, "encoding", None)
+
+
+def refuse_a_stale_unit(given: object, wanted: str | None, what: str) -> None:
+    stated, own = unit_of(given), attributes(given)
+    is_an_attribute = "units" in own or "unit" in own
+    if wanted and is_an_attribute and may_be_stale(given) and unit_ratio(stated, wanted) not in (None, 1):
+        raise ValueError(
+            f"{what} has the attribute `units` = {stated!r}, but may have been converted since it got that. If it is "
+            f"in {wanted}, set the attribute to that. If not, convert it, or for a raster give "
+            f'{{"file": ..., "unit": "{stated}"}}'
+        )
 
 
 def numbers(given: Any, what: str) -> NDArray[Any]:
@@ -226,14 +251,15 @@ def _crs(given: Any) -> str:
     return ""
 
 
-def columns(given: Any) -> list[tuple[str, NDArray[Any]]]:
-    """The headings and columns of a table that has headings, or nothing. An index that is no mere count comes first."""
+def columns(given: Any, *, is_a_series: bool) -> list[tuple[str, NDArray[Any]]]:
+    """The headings and columns of a table that has headings, or nothing. A series' index may be its time."""
     if hasattr(given, "coords") and given.ndim == 2:
         given = given.to_pandas() if np.asarray(given[given.dims[1]]).dtype.kind in "UOT" else None
     if hasattr(given, "iloc") and given.ndim == 2:
         index = given.index
-        is_a_count = index.name is None and index.dtype.kind in "iu" and given.shape[1] > 1
-        levels = [] if is_a_count else [index.get_level_values(level) for level in range(index.nlevels)]
+        is_a_count = index.name is None and index.dtype.kind in "iu"
+        is_no_column = given.shape[1] > 1 and (is_a_count or not is_a_series)
+        levels = [] if is_no_column else [index.get_level_values(level) for level in range(index.nlevels)]
         found = [(level.name or "time", level) for level in levels] + [*given.items()]
     else:
         names = getattr(getattr(given, "dtype", None), "names", None) or getattr(given, "column_names", None)

@@ -31,7 +31,7 @@ _RAIN = "rain_mm_h"
 _TABLE_KEYS = {_RAIN, "m3_s", "level_m", "observed", "opening", "speed_m_s", "from_deg", "rating"}
 # The unit of a key's numbers, by the end of its name.
 _UNITS = {"_mm_h": "mm/h", "m3_s": "m3/s", "_m_s": "m/s", "_s": "s", "_mm": "mm", "_m": "m", "initial_depth": "m"}
-_UNITS |= {"opening": "share", "from_deg": "degrees"}
+_UNITS |= {"terrain": "m", "opening": "share", "from_deg": "degrees"}
 _SAY_WHERE = "Say where it lies, with ll.flood.Raster(values, transform=...)"
 
 _KEEP_IN_A_FILE = r", and the file declares no nodata value\. If it is (.*), write -9999 for the (\d+) in this command"
@@ -70,7 +70,7 @@ def _quoted(text: str) -> str:
 
 def _key(keys: _Keys) -> str:
     """The key that says what a value is."""
-    return next(key for key in reversed(keys) if isinstance(key, str) and key != "file")
+    return next(key for key in reversed(keys) if isinstance(key, str) and key not in ("file", "files"))
 
 
 def _unit_of_key(keys: _Keys, stated: str) -> str | None:
@@ -86,12 +86,9 @@ def _unit_of_key(keys: _Keys, stated: str) -> str | None:
 def _sorted(table: Mapping[Any, object], keys: _Keys) -> list[tuple[str, object]]:
     """Equal dicts give one text. The terrain comes first, since plain arrays take their place from it."""
     items = [(str(key), value) for key, value in table.items()]
-    # The order of a matrix is that of its members' names.
-    return (
-        items
-        if keys[:1] == ("matrix",) and len(keys) < 3
-        else sorted(items, key=lambda item: (item[0] != "terrain", item[0]))
-    )
+    # A matrix names its members in its order, and `reduce` takes its steps in its own.
+    is_ordered = "reduce" in keys or (keys[:1] == ("matrix",) and len(keys) < 3)
+    return items if is_ordered else sorted(items, key=lambda item: (item[0] != "terrain", item[0]))
 
 
 def _transform(raster: Raster, rows: int, keys: _Keys) -> list[float]:
@@ -120,6 +117,8 @@ class Document:
         self._written: dict[str, _Keys] = {}
         # The terrain's cells, and whether an array of it starts elsewhere than in the north-west.
         self._grid: tuple[Grid, bool] | None = None
+        # The terrain's array, if its Raster has put it elsewhere than its coordinates say.
+        self._moved_terrain: _labels.Cells | None = None
         self._lines: list[tuple[str, _Keys]] = []
 
     def text(self) -> str:
@@ -221,7 +220,7 @@ class Document:
     def _array(self, value: Any, keys: _Keys) -> str:
         """Any array or table."""
         what, key, unit = _label(keys), _key(keys), _labels.unit_of(value)
-        if table := _labels.columns(value):
+        if table := _labels.columns(value, is_a_series=key in _TABLE_KEYS):
             if unit:
                 raise ValueError(f"{what} states the unit `{unit}` for all its columns. Put it in a heading instead")
             if key in _TABLE_KEYS:
@@ -239,6 +238,7 @@ class Document:
         if array.dtype.kind in "mM":
             raise ValueError(f"{what} is {value!r:.60}. Give numbers, text, paths, lists, dicts or arrays")
         if unit and (wanted := _unit_of_key(keys, unit)):
+            _labels.refuse_a_stale_unit(value, wanted, what)
             converted = _labels.in_unit(array, unit, wanted, what)
             if converted is not array and shape and key in _TABLE_KEYS:
                 raise ValueError(f"{what} states the unit `{unit}` for both its columns. Give {wanted}")
@@ -252,9 +252,22 @@ class Document:
             self._inputs[id(value)], self._endings[held.path] = (value, held, keys), ending
         return _quoted(self._inputs[id(value)][1].path)
 
+    def _cells(self, array: object, keys: _Keys) -> _labels.Cells:
+        """A unit in the scenario overrules the array's, so that one can't be in doubt then."""
+        holder: Any = self._scenario
+        is_overruled = keys[0] == "terrain" and holder.get("vertical_unit") is not None
+        for key in keys[:-1]:
+            holder = (
+                {str(name): it for name, it in holder.items()}[str(key)] if isinstance(holder, Mapping) else holder[key]
+            )
+            is_overruled |= isinstance(holder, Mapping) and holder.get("unit") is not None
+        if not is_overruled:
+            _labels.refuse_a_stale_unit(array, _unit_of_key(keys, ""), _label(keys))
+        return _labels.cells(array, _label(keys))
+
     def _placed(self, raster: Raster, keys: _Keys) -> MemoryInput:
         """The place that it is given overrules its array's coordinates, but those still say which way it runs."""
-        cells = _labels.cells(raster.values, _label(keys))
+        cells = self._cells(raster.values, keys)
         grid = Grid(cells.values.shape, _transform(raster, len(cells.values), keys))
         crs = raster.crs or "" if raster.crs is None or isinstance(raster.crs, str) else raster.crs.to_wkt()
         values, is_vouched_for = (found := cells.on(grid)) or (cells.values, False)
@@ -264,15 +277,23 @@ class Document:
                 "Raster the place that they have"
             )
         if keys[0] == "terrain" and str(_labels.attributes(raster.values).get("positive")).lower() == "down":
+            if _labels.may_be_stale(raster.values):
+                raise ValueError(
+                    f"{_label(keys)} has the attribute `positive` = 'down', but may have been turned over since it got "
+                    "that. Give heights, and take the attribute away"
+                )
             values = -values.astype(np.float64)
         if keys == ("terrain",):
             self._grid = grid, grid.transform[1] < 0 or grid.transform[5] > 0
+            self._moved_terrain = cells if found is None else None
         return MemoryInput.raster(values, grid.transform, crs or (cells.crs if is_vouched_for else ""), cells.unit)
 
     def _on_the_terrain(self, array: object, keys: _Keys) -> MemoryInput:
         """It lies where its coordinates say, and with none it has the terrain's cells."""
         what = _label(keys)
-        cells, (grid, is_flipped) = _labels.cells(array, what), self._terrains_grid(keys)
+        cells, (grid, is_flipped) = self._cells(array, keys), self._terrains_grid(keys)
+        if self._moved_terrain is not None and (beside := cells.beside(self._moved_terrain)) is not None:
+            return MemoryInput.raster(beside, grid.transform, "", cells.unit)
         if (found := cells.on(grid)) is None:
             if (transform := cells.own_transform()) is None:
                 raise ValueError(

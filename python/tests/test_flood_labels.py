@@ -27,6 +27,11 @@ def labelled(values, **attributes):
     return xarray.DataArray(values, {"y": Y, "x": X}, ("y", "x"), attrs=attributes)
 
 
+def loaded(array):
+    array.to_netcdf("array.nc")
+    return xarray.load_dataarray("array.nc")
+
+
 def write(name, values, place=PLACE, unit=""):
     with rasterio.open(name, "w", "GTiff", *values.shape[::-1], 1, "EPSG:32633", place, values.dtype) as file:
         file.write(values, 1)
@@ -108,7 +113,7 @@ def test_what_is_in_doubt_is_refused(frame, message):
 
 
 def test_units_packing_and_markers_are_followed():
-    frame = labelled(RATES / 3600, units="kg m-2 s-1")
+    frame = loaded(labelled(RATES / 3600, units="kg m-2 s-1"))
     right = rained(write("rain.tif", frame.values, unit="kg m-2 s-1"))
     assert_same_results(rained(frame), right)
     assert_same_results(rained(Raster(frame, transform=PLACE)), right)
@@ -116,7 +121,7 @@ def test_units_packing_and_markers_are_followed():
     assert_same_results(ll.flood.run(tomllib.loads(Path("saved.toml").read_text())), right)
     assert_same_results(rained({"file": labelled(RATES, units="in/h"), "unit": "mm/h"}), rained(RATES))
     assert_same_results(rained(labelled((2 * RATES - 6).astype("i2"), scale_factor=0.5, add_offset=3)), rained(RATES))
-    assert rained(xarray.DataArray(0.01, attrs={"units": "kg m-2 s-1"})).volume["rain_m3"] == pytest.approx(120)
+    assert rained(loaded(xarray.DataArray(0.01, attrs={"units": "kg m-2 s-1"}))).volume["rain_m3"] == pytest.approx(120)
     holed = Raster(labelled(np.where(ROW + COLUMN < 3, 0, HEIGHTS), _FillValue=0), transform=PLACE)
     assert np.array_equal(np.isnan(rained(10, terrain=holed).maps["depth"]), ROW + COLUMN < 3)
 
@@ -125,7 +130,7 @@ def test_new_depths_keep_their_mask_their_unit_and_their_place():
     state = rained(RATES, keep_state=True).state
     masked = dask.array.ma.masked_equal(dask.array.from_array(1.0 * (ROW < 5), 7), 0)
     assert np.array_equal(state.with_depth(masked).depth, np.where(ROW < 5, 1, state.depth))
-    assert state.with_depth(labelled(RATES, units="cm")).depth == pytest.approx(RATES / 100)
+    assert state.with_depth(loaded(labelled(RATES, units="cm"))).depth == pytest.approx(RATES / 100)
     with pytest.raises(ValueError, match="not the centres"):
         state.with_depth(labelled(RATES).assign_coords(y=Y + 100))
 
@@ -159,7 +164,7 @@ def test_tables_without_a_file_of_their_own():
     for table in pd.DataFrame(pairs), spans, {"file": unclear, "column": "upper", "unit": "m3/s"}:
         assert_same_results(fed(table), fed(pairs))
     line = [[500_020, 5_000_050], [500_170, 5_000_110]]
-    points = pd.DataFrame(line, columns=["x", "y"])[["y", "x"]]
+    points = pd.DataFrame(line, columns=["x", "y"], index=["left", "right"])[["y", "x"]]
     assert_same_results(*(rained(RATES, section=[{"name": "s", "line": it}]) for it in (line, points)))
 
 
@@ -180,3 +185,24 @@ def test_none_in_a_member_is_refused_only_if_it_would_have_to_take_a_value_away(
         rained(30, member=members, infiltration_mm_h=20)
     with pytest.raises(ValueError, match=r"\['paved'\]\['infiltration_mm_h'\] is None"):
         rained(30, matrix={"ground": {"soil": {}, "paved": {"infiltration_mm_h": None}}}, infiltration_mm_h=20)
+
+
+def test_attributes_that_arithmetic_may_have_left_behind_are_refused():
+    converted = (loaded(labelled(RATES, units="in/h")) * 25.4).assign_attrs(units="in/h")
+    heights = Raster(labelled(HEIGHTS, positive="down"), transform=PLACE)
+    for frame, keys in (converted, {}), (converted[0, 0], {}), (10, {"terrain": heights}):
+        with pytest.raises(ValueError, match="may have been"):
+            rained(frame, **keys)
+    assert_same_results(rained(converted.assign_attrs(units="mm/h")), rained(RATES * 25.4))
+
+
+def test_an_array_with_the_terrains_coordinates_lies_on_it_wherever_that_is_put():
+    terrain = Raster(labelled(HEIGHTS), 10)
+    assert_same_results(rained(labelled(RATES).sortby("y"), terrain=terrain), rained(RATES, terrain=terrain))
+
+
+def test_reduce_and_matrix_keep_their_order():
+    study = {"matrix": {"z": ["b", "a"], "y": ["c", "d"]}, "reduce": {"z": "median", "y": "max"}}
+    ll.flood.save({**BASIN, **study}, "study.toml")
+    saved = tomllib.loads(Path("study.toml").read_text())
+    assert [*saved["matrix"]] == [*saved["reduce"]] == ["z", "y"]

@@ -6,7 +6,7 @@ A repeated call was refused as another job if its keys had another order, or one
 
 **Cause.** The job was named by its text, and arrays were told apart by identity.
 
-**Fix.** Keys are sorted, except in a `matrix`, whose order names the members. Equal arrays are one file.
+**Fix.** Keys are sorted, except in `matrix` and `reduce`, whose order counts. Equal arrays are one file.
 
 `120.0` still differs from `120`, since the two can give a member different names.
 
