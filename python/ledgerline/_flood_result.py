@@ -161,6 +161,8 @@ class LazyResult(Result):
         self.readings = _OnDemand(folder.stems(".csv"), folder.files, folder.table)
         inside = {name: it.files_of_the_run() for name, it in members.items()}
         self.members = _OnDemand(inside, folder.files, lambda name: LazyResult(members[name]))
+        if not self._is_partial():
+            self.members = dict(self.members)
 
     @read_once
     def transform(self) -> tuple[float, ...]:

@@ -257,7 +257,7 @@ def columns(given: Any, *, is_a_series: bool) -> list[tuple[str, NDArray[Any]]]:
         given = given.to_pandas() if np.asarray(given[given.dims[1]]).dtype.kind in "UOT" else None
     if hasattr(given, "iloc") and given.ndim == 2:
         index = given.index
-        is_a_count = index.name is None and index.dtype.kind in "iu"
+        is_a_count = index.name is None and index.dtype.kind in "iuO"
         is_no_column = given.shape[1] > 1 and (is_a_count or not is_a_series)
         levels = [] if is_no_column else [index.get_level_values(level) for level in range(index.nlevels)]
         found = [(level.name or "time", level) for level in levels] + [*given.items()]
