@@ -21,7 +21,10 @@ fetched parts while the run went on need not begin again. The leader's tally of 
 
 **A wrong guess.** I took all early files to be made by the outer list. A member that runs in legs exports from inside a kernel, and the outer list later hears only the names. Those files have a fixed origin, so they too count only if they are listed.
 
-**What it costs.** A rename for each early file. A file that an abandoned try made in part no longer shares those pieces with the next try, so it is ready a little later. Such parts have version 7, which 0.7.0 refuses to read.
+**What it costs.** A rename for each early file. A file that an abandoned try made in part no longer shares those pieces with the next try, so it is ready a little later.
 A run that began under 0.7.0 goes on without origins.
+
+**My first format broke the old command.** It had the labels in the entries, and a new version. A model testing a real upgrade found that 0.7.0's command could then fetch no run with an early export, even a script of its own, though the manual says that it goes on working.
+A holder can't translate a part, since the client checks its hash. So the entries have plain names again, under headings that 0.7.0 passes over. That command works as it did, and still takes an abandoned try's files.
 
 **What is left.** Two tries may agree up to and including a file's first piece, and then fill that file otherwise within the same call. A nested flow that depends on the machines can do the same. Their pieces then overlap or exceed the file's size, and the fetch fails. It can't give a wrong file.

@@ -14,7 +14,7 @@ use crate::error::is_bad_input;
 use crate::exports::Exports;
 use crate::flow::early::EarlyParts;
 use crate::kernel::Kernel;
-use crate::outbox::{Outbox, has_origins, label};
+use crate::outbox::{Outbox, label};
 use crate::private::Crew;
 use crate::{Error, Flow, Result, Screen};
 
@@ -39,9 +39,7 @@ impl OnNode {
     fn deliver(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
         let launch = self.program.launch();
         self.outbox.iter().for_each(|outbox| _ = outbox.hurry());
-        let (path, lists) =
-            (launch.dir.join(PART_FILE), launch.node == 0 && !exports.whole.is_empty() && has_origins());
-        let part = Arc::new(PartWriter::create_with(&path, launch.node, launch.staging.as_deref(), lists)?);
+        let part = Arc::new(PartWriter::create(&launch.dir.join(PART_FILE), launch.node, launch.staging.as_deref())?);
         let (for_workers, their_part) = (exports.clone(), part.clone());
         self.program.collect(walk, move |name, tile, value| {
             let delivered = for_workers.deliver_tile(&their_part, name, tile, value, launch.settings.dump);

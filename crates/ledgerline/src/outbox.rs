@@ -105,7 +105,7 @@ impl Outbox {
         self.changed.notify_all();
         fs::create_dir_all(dir.join(EARLY_FOLDER))?;
         let path = early_part(dir, self.base.wrapping_add(state.begun));
-        let part = PartWriter::create_with(&path, *node, None, has_origins())?;
+        let part = PartWriter::create(&path, *node, None)?;
         Ok((part, Instant::now() + (self.courier.age() / AGE_A_PART).clamp(SHORTEST_GATHER, LONGEST_GATHER)))
     }
 
@@ -120,14 +120,9 @@ impl Outbox {
     }
 }
 
-/// Whether the run's parts give the origins of early files. A run that began without them goes on so.
-pub(crate) fn has_origins() -> bool {
-    edition() >= Edition::OF_0_8
-}
-
-/// What the run's parts call an early file.
+/// What the run's parts call an early file. A run that began without origins goes on so.
 pub(crate) fn label(file: &str, origin: u64) -> String {
-    if has_origins() { ledgerline_results::label(file, origin) } else { file.into() }
+    if edition() >= Edition::OF_0_8 { ledgerline_results::label(file, origin) } else { file.into() }
 }
 
 impl EarlyParts for Outbox {

@@ -21,6 +21,8 @@ use crate::{Error, Only, Result};
 const PART: &str = "a part of the results";
 /// A holder sends something after this many entries, so that it is not taken for silent.
 const ENTRIES_UNFLUSHED: usize = 256;
+/// Follows the query for a table. 0.7 neither sends it nor looks at it, and knows only tables without origins.
+const WITH_ORIGINS: u8 = 1;
 
 /// What a part's holder is asked for, short of the whole part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,15 +46,18 @@ enum Row {
 impl Query {
     /// Its bytes in a request.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, Vec::new()).expect("postcard can encode any query")
+        let mut bytes = postcard::to_extend(self, Vec::new()).expect("postcard can encode any query");
+        bytes.extend(matches!(self, Self::Table).then_some(WITH_ORIGINS));
+        bytes
     }
 
     /// Answers an encoded query.
     pub fn answer(query: &[u8], mut part: impl Read + Seek, mut to: impl Write) -> Result<()> {
         let path = Path::new(PART);
-        match postcard::from_bytes(query).map_err(io::Error::other).at(path)? {
+        let (query, rest) = postcard::take_from_bytes(query).map_err(io::Error::other).at(path)?;
+        match query {
             Self::Files(patterns) => Only::new(patterns.iter().map(String::as_str))?.excerpt(part, to),
-            Self::Table => write_table(PartReader::new(path, part)?, to),
+            Self::Table => write_table(PartReader::new(path, part)?, rest == [WITH_ORIGINS], to),
             Self::Bytes(ranges) => ranges.into_iter().try_for_each(|range| {
                 part.seek(SeekFrom::Start(range.start)).at(path)?;
                 io::copy(&mut (&mut part).take(range.end.saturating_sub(range.start)), &mut to).map(drop).at(path)
@@ -61,11 +66,11 @@ impl Query {
     }
 }
 
-fn write_table(mut reader: PartReader<impl Read + Seek>, mut to: impl Write) -> Result<()> {
+fn write_table(mut reader: PartReader<impl Read + Seek>, has_origins: bool, mut to: impl Write) -> Result<()> {
     let path = Path::new(PART);
     loop {
         for _ in 0..ENTRIES_UNFLUSHED {
-            let row = match reader.next()? {
+            let row = match if has_origins { reader.next()? } else { reader.next_stored()? } {
                 PartEntry::Piece { file, span, staged: false } => Row::Piece { file, span, at: reader.skip(span)? },
                 PartEntry::Whole { file, bytes } => Row::Whole { file, bytes },
                 PartEntry::Listed(label, bytes) => Row::Listed(label, bytes),
@@ -275,6 +280,29 @@ mod tests {
         assert_eq!(Vec::from_iter(contents(&parts[..4]).files(false)), [("old", 2)]);
         assert_eq!(Vec::from_iter(contents(&parts).files(true)), [("map", 2)]);
         assert_eq!(Vec::from_iter(contents(&parts).pieces("map", 0..2).unwrap().iter().map(|it| it.part)), [1]);
+    }
+
+    #[test]
+    fn a_reader_that_knows_no_origins_finds_plain_names_and_the_true_release() {
+        let label = crate::label("map", 7);
+        let part = part(|it| it.piece(&label, 0, b"ab").and(it.list(&label, 2)).and(it.piece("plain", 0, b"c")));
+        let (mut table, mut contents) = (Vec::new(), Contents::default());
+        Query::answer(&postcard::to_extend(&Query::Table, Vec::new()).unwrap(), io::Cursor::new(&part), &mut table)
+            .unwrap();
+        contents.add(0, &table).unwrap();
+        assert_eq!(Vec::from_iter(contents.files.keys()), ["map", "plain"]);
+
+        let excerpt = ask(&part, &Query::Files(vec!["nothing".into()]));
+        let (mut reader, mut seen) = (PartReader::new(Path::new(PART), &excerpt[..]).unwrap(), Vec::new());
+        loop {
+            match reader.next_stored().unwrap() {
+                PartEntry::Omitted { file, .. } | PartEntry::Whole { file, .. } => assert!(!has_origin(&file)),
+                PartEntry::Release(release) => seen.push(release),
+                PartEntry::End => break,
+                _ => {}
+            }
+        }
+        assert_eq!(seen.last().unwrap(), crate::RELEASE);
     }
 
     #[test]

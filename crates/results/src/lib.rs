@@ -24,6 +24,7 @@ mod earlier;
 mod error;
 mod folder;
 mod gather;
+mod headings;
 mod hex;
 mod names;
 mod only;

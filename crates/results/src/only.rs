@@ -45,24 +45,24 @@ impl Only {
     pub fn excerpt(&self, part: impl Read, to: impl Write) -> Result<()> {
         let path = Path::new("a part of the results");
         let mut reader = PartReader::new(path, part)?;
-        let (mut output, mut unflushed) = (Output::begin(to, reader.has_origins).at(path)?, 0);
+        let (mut output, mut unflushed) = (Output::begin(to).at(path)?, 0);
         loop {
             match reader.next()? {
                 PartEntry::Piece { file, span, staged: false } => {
                     let bytes = reader.payload(&file, span)?;
                     unflushed += bytes.len();
                     if self.takes(crate::file_of(&file)) {
-                        output.append(path, &PartEntry::Piece { file, span, staged: false }, bytes)?;
+                        output.append(path, PartEntry::Piece { file, span, staged: false }, bytes)?;
                     } else {
                         output.append(
                             path,
-                            &PartEntry::Omitted { file, span, crc32: Checksum::of(bytes).crc32 },
+                            PartEntry::Omitted { file, span, crc32: Checksum::of(bytes).crc32 },
                             &[],
                         )?;
                     }
                 }
-                PartEntry::End => return output.append(path, &PartEntry::End, &[]),
-                entry => output.append(path, &entry, &[])?,
+                PartEntry::End => return output.append(path, PartEntry::End, &[]),
+                entry => output.append(path, entry, &[])?,
             }
             if unflushed >= PIECE_BYTES_MAX {
                 unflushed = 0;

@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use ledgerline_core::Digest;
 
 /// No name has it, and it sorts before all else.
-const SEPARATOR: char = '\0';
+pub(crate) const SEPARATOR: char = '\0';
 
 /// The label of an early `file` with this origin.
 pub fn label(file: &str, origin: u64) -> String {

@@ -10,7 +10,6 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use ledgerline_core::protocol::NewVariant;
 use ledgerline_core::{Digest, NodeId, TileId};
 use ledgerline_files::Framing;
 use parking_lot::Mutex;
@@ -18,16 +17,15 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::error::At;
+use crate::headings::Heading;
 use crate::names::check_label;
 use crate::origins::{file_of, has_origin};
 use crate::report::check_part_field;
 use crate::staged::StagedFiles;
 use crate::{Checksum, Error, RELEASE, Result};
 
-/// Its last byte is the format's version. There is no version 3, 5 or 6, of which one flipped bit would make an earlier one.
-const MAGIC: &[u8; 8] = b"LLPART\0\x07";
-/// The fourth format has no [origins](crate::origins). A part that needs none has it, so that 0.7 can read that.
-const MAGIC_4: &[u8; 8] = b"LLPART\0\x04";
+/// Its last byte is the format's version. There is no version 3, of which one flipped bit would make an earlier one.
+const MAGIC: &[u8; 8] = b"LLPART\0\x04";
 /// The second format lacks only [`PartEntry::Whole`].
 const MAGIC_2: &[u8; 8] = b"LLPART\0\x02";
 /// The first also lacks [`PartEntry::Release`] and [`PartEntry::Owner`].
@@ -79,7 +77,9 @@ pub(crate) enum PartEntry {
         crc32: u32,
     },
     /// In node 0's final part: the list has made the file with this label, whose pieces have so many bytes.
-    Listed(#[serde(with = "NewVariant::<12>")] String, u64),
+    /// It is stored as a [`PartEntry::Whole`], under a [`Heading`].
+    #[serde(skip)]
+    Listed(String, u64),
 }
 
 /// Where a piece lies in its file, and what it holds.
@@ -115,15 +115,22 @@ pub(crate) struct Output<W> {
     entries: u64,
     /// That of the last entry, kept for its room.
     body: Vec<u8>,
+    heading: Heading,
 }
 
 impl<W: Write> Output<W> {
-    pub fn begin(mut file: W, has_origins: bool) -> io::Result<Self> {
-        file.write_all(if has_origins { MAGIC } else { MAGIC_4 }).map(|()| Self { file, entries: 0, body: Vec::new() })
+    pub fn begin(mut file: W) -> io::Result<Self> {
+        file.write_all(MAGIC).map(|()| Self { file, entries: 0, body: Vec::new(), heading: Heading::default() })
     }
 
     /// Errors call the part `path`.
-    pub fn append(&mut self, path: &Path, entry: &PartEntry, payload: &[u8]) -> Result<()> {
+    pub fn append(&mut self, path: &Path, entry: PartEntry, payload: &[u8]) -> Result<()> {
+        let (heading, entry) = self.heading.store(entry);
+        heading.iter().try_for_each(|heading| self.write(path, heading, &[]))?;
+        self.write(path, &entry, payload)
+    }
+
+    fn write(&mut self, path: &Path, entry: &PartEntry, payload: &[u8]) -> Result<()> {
         self.body.clear();
         self.body = postcard::to_extend(entry, std::mem::take(&mut self.body)).expect("postcard can encode any entry");
         if self.body.len() > ENTRY_BYTES_MAX {
@@ -139,27 +146,22 @@ impl PartWriter {
     /// Starts the part at `path`, replacing any older one. With a `staging` folder, which all nodes must share,
     /// pieces go straight into their files there, and the part holds only their checksums.
     pub fn create(path: &Path, node: NodeId, staging: Option<&Path>) -> Result<Self> {
-        Self::create_with(path, node, staging, false)
-    }
-
-    /// Like [`PartWriter::create`]. A part that `has_origins` may name files by their [labels](crate::label).
-    pub fn create_with(path: &Path, node: NodeId, staging: Option<&Path>, has_origins: bool) -> Result<Self> {
         let file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
-        let output = Mutex::new(Output::begin(file, has_origins).at(path)?);
+        let output = Mutex::new(Output::begin(file).at(path)?);
         let writer = Self { path: path.into(), staging: staging.map(StagedFiles::new), output };
-        writer.append(&PartEntry::Begin { node }, &[])?;
-        writer.append(&PartEntry::Release(RELEASE.into()), &[])?;
+        writer.append(PartEntry::Begin { node }, &[])?;
+        writer.append(PartEntry::Release(RELEASE.into()), &[])?;
         Ok(writer)
     }
 
     /// Adds a tile's final version.
     pub fn tile(&self, tile: TileId, name: &str, version: u64, stamp: u64, digest: Digest) -> Result<()> {
-        self.append(&PartEntry::Tile { tile, name: name.into(), version, stamp, digest }, &[])
+        self.append(PartEntry::Tile { tile, name: name.into(), version, stamp, digest }, &[])
     }
 
     /// Says that `node`, and not the part's own, owns a tile that is added before or after.
     pub fn owner(&self, tile: TileId, node: NodeId) -> Result<()> {
-        self.append(&PartEntry::Owner { tile, node }, &[])
+        self.append(PartEntry::Owner { tile, node }, &[])
     }
 
     /// Puts `bytes` at `offset` of the output folder's `file`. Gaps read as zeros. Pieces may not overlap, though
@@ -175,20 +177,20 @@ impl PartWriter {
             let chunk = &bytes[start..bytes.len().min(start + PIECE_BYTES_MAX)];
             let offset = offset.saturating_add(start as u64);
             let span = Span { offset, bytes: chunk.len() as u32, checksum: XxHash3_64::oneshot(chunk) };
-            self.append(&PartEntry::Piece { file: file.into(), span, staged }, if staged { &[] } else { chunk })?;
+            self.append(PartEntry::Piece { file: file.into(), span, staged }, if staged { &[] } else { chunk })?;
         }
         Ok(())
     }
 
     /// Says that `file` is whole once its pieces, in this part or in others, have this many bytes. See also [`ANY_SIZE`].
     pub fn whole(&self, file: &str, bytes: u64) -> Result<()> {
-        self.append(&PartEntry::Whole { file: file.into(), bytes }, &[])
+        self.append(PartEntry::Whole { file: file.into(), bytes }, &[])
     }
 
     /// Says that the list which has completed has made the early file with this label, of so many bytes.
     pub fn list(&self, label: &str, bytes: u64) -> Result<()> {
         if has_origin(label) {
-            self.append(&PartEntry::Listed(label.into(), bytes), &[])
+            self.append(PartEntry::Listed(label.into(), bytes), &[])
         } else {
             self.whole(label, bytes)
         }
@@ -197,16 +199,19 @@ impl PartWriter {
     /// Adds a field to `report.json`. The last value given for a key holds.
     pub fn field(&self, key: &str, value: serde_json::Value) -> Result<()> {
         check_part_field(key)?;
-        self.append(&PartEntry::Field { key: key.into(), json: value.to_string() }, &[])
+        self.append(PartEntry::Field { key: key.into(), json: value.to_string() }, &[])
     }
 
     /// Ends the part. Whoever takes it in syncs what they keep, so that it can be read without waiting for the disk.
     pub fn finish(&self) -> Result<()> {
-        self.append(&PartEntry::End, &[])?;
+        if self.output.lock().heading.has_been_used() {
+            self.append(PartEntry::Release(RELEASE.into()), &[])?;
+        }
+        self.append(PartEntry::End, &[])?;
         self.output.lock().file.flush().at(&self.path)
     }
 
-    fn append(&self, entry: &PartEntry, payload: &[u8]) -> Result<()> {
+    fn append(&self, entry: PartEntry, payload: &[u8]) -> Result<()> {
         self.output.lock().append(&self.path, entry, payload)
     }
 }
@@ -291,23 +296,31 @@ pub(crate) struct PartReader<'a, R> {
     file: BufReader<R>,
     entries: u64,
     buffer: Vec<u8>,
-    pub has_origins: bool,
+    heading: Heading,
 }
 
 impl<'a, R: Read> PartReader<'a, R> {
     /// Errors call the part `path`.
     pub fn new(path: &'a Path, bytes: R) -> Result<Self> {
         let file = BufReader::with_capacity(32 << 10, bytes);
-        let mut reader = Self { path, file, entries: 0, buffer: Vec::new(), has_origins: false };
-        let magic = &reader.array()?;
-        reader.has_origins = magic == MAGIC;
-        if ![MAGIC, MAGIC_4, MAGIC_2, MAGIC_1].contains(&magic) {
+        let mut reader = Self { path, file, entries: 0, buffer: Vec::new(), heading: Heading::default() };
+        if ![MAGIC, MAGIC_2, MAGIC_1].contains(&&reader.array()?) {
             return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
         }
         Ok(reader)
     }
 
     pub fn next(&mut self) -> Result<PartEntry> {
+        loop {
+            let stored = self.next_stored()?;
+            if let Some(entry) = self.heading.read(stored) {
+                return Ok(entry);
+            }
+        }
+    }
+
+    /// The next entry as 0.7 sees it, with no origin.
+    pub fn next_stored(&mut self) -> Result<PartEntry> {
         let (path, index) = (self.path, self.entries);
         self.entries += 1;
         let header: [u8; FRAMING.header_bytes()] = self.array()?;
