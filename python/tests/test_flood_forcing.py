@@ -246,3 +246,14 @@ def test_a_grid_finds_its_prj_through_a_link_and_in_the_other_case(name):
     Path("gis/dem.prj").write_bytes(subprocess.check_output(["gdalsrsinfo", "-o", "wkt_esri", "EPSG:32632"]))
     Path(name).symlink_to("gis/dem.asc") if name == "link.asc" else Path("gis/dem.asc").rename(name)
     assert "crs" in (solve("out", 1, f'terrain = "{name}"\nrain_mm_h = 1') / "boundaries.geojson").read_text()
+
+
+def test_plain_words_in_a_label_or_a_remark_are_no_contradiction():
+    data = air()
+    data.u10.attrs["long_name"], data.v10.attrs["long_name"] = "wind speed, east component", "V wind, 0.25 x 0.25 deg"
+    data.to_netcdf("a.nc")
+    assert tilt_mm(f'file = "a.nc", {PARTS}').expected > 1
+    keys = LAKE + 'boundary = [{ edge = "east", kind = "rating", rating = "q.csv" }]'
+    for remark, code in ("Outfall pipe, 600 mm", 0), ("flows in 1000 m3/s", 2), ("levels in ft", 2):
+        Path("q.csv").write_text(f"# {remark}\nlevel_m,m3_s\n10,0\n11,5\n")
+        assert attempt("out", 1, keys).returncode == code

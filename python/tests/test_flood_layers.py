@@ -258,3 +258,22 @@ def test_known_issue_geojson_results_have_a_system_that_a_geotiff_spells_out():
     )
     file = solve("out", 1, 'terrain = "dem.tif"\nrain_mm_h = 1') / "boundaries.geojson"
     assert "Transverse Mercator" in subprocess.check_output(["ogrinfo", "-al", "-so", file], text=True)
+
+
+@pytest.mark.parametrize("domain", [box(0, 0, 200, 400), box(200, 0, 400, 400)])
+def test_a_wall_on_the_domains_outline_is_not_left_out(domain):
+    write_layer((*domain, {}), name="domain.geojson")
+    inside = [[[x, 100], [x, 200]] for x in (100, 300)]
+    write_layer(*[("LineString", line, {"crest_m": 103}) for line in [ACROSS, *inside]])
+    sea = f"level = [{{ line = {ACROSS}, level_m = 101 }}]"
+    assert "feature 1 " in refusal(f'domain = "domain.geojson"\n{sea}\nweir = [{{ file = "a.geojson" }}]')
+
+
+def test_an_attribute_that_is_named_in_metres_stays_in_metres():
+    keys = TIDE + '[[weir]]\nfile = "a.geojson"\ncrest_m = "line"\nfields.breach.width_m = "width_m"\n'
+    keys += "breach = { time_s = 0, x = 200, y = 200 }\n"
+    write_layer(("LineString", [[*point, 103] for point in ACROSS], {"width_m": 30}))
+    right = outcome(keys)
+    write_layer(("LineString", [[*point, 103 / FOOT] for point in ACROSS], {"width_m": 30}))
+    assert outcome(keys + 'unit = "ft"') == right
+    assert "Delete it" in refusal('[[edit]]\nfile = "a.geojson"\nraise_m = 1\nunit = "ft"')

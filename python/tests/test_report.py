@@ -140,7 +140,9 @@ def test_a_report_is_made_only_from_the_files_that_the_run_wrote():
             done = report("out")
             assert done.returncode == 2 and name in done.stderr
         (out / name).write_bytes(whole)
-    assert report("out", "--member", "state").returncode == 0
+    assert report("out", "--member", "state").returncode == report("out/base").returncode == 0
+    (out / "base/gauges.csv").write_text("")
+    assert "gauges.csv is not as" in report("out/base").stderr
 
 
 @pytest.mark.parametrize("members", ["", 'member = [{ name = "a" }, { name = "b" }]'])

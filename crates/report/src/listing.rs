@@ -24,12 +24,20 @@ pub struct Listing {
 impl Listing {
     pub fn of(results: &Path) -> Result<Self> {
         let present = files_in(results).with_context(|| format!("can't list {}", results.display()))?;
-        let file = results.join(REPORT_FILE);
+        // A member's files are in the report of its ensemble.
+        let (whole, own) = (results.canonicalize()?, results.join(REPORT_FILE));
+        let (file, prefix) = match whole.file_name().filter(|_| !own.exists()) {
+            Some(name) => (whole.with_file_name(REPORT_FILE), format!("{}/", name.display())),
+            None => (own, String::new()),
+        };
         let unchecked =
             || format!("{} has no results of a flood that can be checked against a {REPORT_FILE}", results.display());
         let report: Value = serde_json::from_slice(&fs::read(file).with_context(unchecked)?).with_context(unchecked)?;
-        let listed =
-            |key: &str| Option::<BTreeMap<String, Checksum>>::deserialize(&report[key]).with_context(unchecked);
+        let within = |(name, sum): (String, Checksum)| Some((name.strip_prefix(&prefix)?.to_owned(), sum));
+        let listed = |key: &str| {
+            let all = Option::<BTreeMap<String, Checksum>>::deserialize(&report[key]).with_context(unchecked)?;
+            anyhow::Ok(all.map(|all| BTreeMap::from_iter(all.into_iter().filter_map(within))))
+        };
         let (checksums, left_out) = (listed("checksums")?, listed("not_fetched")?.unwrap_or_default());
         let files = match &checksums {
             Some(checksums) => checksums.keys().cloned().collect(),

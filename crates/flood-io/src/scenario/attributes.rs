@@ -119,13 +119,14 @@ impl Attributes {
                 |unit: &str| Table::from_iter([("file".to_owned(), text.into()), ("unit".to_owned(), unit.into())]);
             return Ok(Some(unit.map_or(typed, |unit| file(unit).into())));
         };
-        let size = self.unit(dimension).map(|given| given.unit.size);
+        let names_its_unit = ["_m", "m3_s"].iter().any(|ending| name.to_lowercase().ends_with(ending));
+        let size = self.unit(dimension.filter(|_| !names_its_unit)).map(|given| given.unit.size);
         // A file may have kept the marker in 32 bits.
         if self.missing.iter().flatten().any(|&marker| marker as f32 == number as f32) {
             return Ok(None);
         }
         let is_in_doubt = !inputs.is_in_metres || self.stated_m.is_some_and(|stated_m| stated_m != 1.0);
-        if size.is_none() && is_height && is_in_doubt && !name.to_lowercase().ends_with("_m") {
+        if size.is_none() && is_height && is_in_doubt && !names_its_unit {
             let doubt = "the terrain or the layer has heights that are not in metres, so give the unit of";
             let what = format_args!(r#"{doubt} {name:.60?}, such as "ft" or "m": unit = "?""#);
             return Err(inputs.document.error(&self.at, what));
@@ -152,9 +153,9 @@ impl Attributes {
 
     /// Refuses a unit that nothing has, and has the suspect heights compared with the ground before the run.
     pub fn finish(self, inputs: &mut Inputs) -> Result<()> {
-        if let Some(Given { text, .. }) = self.units.iter().find(|given| !given.is_used) {
+        if let Some(Given { text, .. }) = self.units.iter().find(|given| !given.is_used && given.unit.size != 1.0) {
             let what = format!("no attribute that is read could be in {text:.40?}");
-            let fix = "Delete it. A number in the scenario itself is in its key's unit";
+            let fix = "Delete it. A name that ends in `_m` or `m3_s` keeps that unit, as a key's or as an attribute's";
             return Err(inputs.document.error(&self.at, format_args!("`unit`: {what}. {fix}")));
         }
         let (ground, suspects) = (inputs.pixels.clone().expect("the terrain is open"), self.suspects);

@@ -255,8 +255,14 @@ impl Inputs<'_> {
             let placed = layer.placed_features(&ground, grid, keeps_all);
             let (mut all, mut left_out) = placed.map_err(|what| refuse(format!("{what}. {convert}")))?;
             if let Kept::Inside(domain) = kept {
+                // These lie between cells, so one on the domain's outline may be in none of its own.
+                let rim = usize::from(["weir", "section", "bridge"].contains(&key));
+                let near = domain.derived(move |domain, cell| {
+                    let around = cell.grown(rim).overlap(domain.grid().window()).expect("the cell is on the grid");
+                    Ok(vec![domain.read(around)?.into_iter().fold(f64::NAN, f64::max); cell.cells()])
+                });
                 for feature in std::mem::take(&mut all) {
-                    match is_any_under(&feature, domain, |_| true)? {
+                    match is_any_under(&feature, &near, |_| true)? {
                         Some(_) => all.push(feature),
                         None => left_out += 1,
                     }

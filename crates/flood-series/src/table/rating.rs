@@ -6,6 +6,7 @@ use super::headings::{DISCHARGE, LEVEL, Quantity};
 use super::sheet::Sheet;
 use super::{Fault, Request, datum, numbers};
 use crate::datums::VerticalDatum;
+use crate::units::Label;
 use crate::{Error, Result, text};
 
 /// Its rows, of a level in metres and m³/s, and the datum that it names. `offset_m` is the height of its levels' zero.
@@ -16,9 +17,11 @@ pub fn read(path: &Path, offset_m: Option<f64>) -> Result<(Vec<[f64; 2]>, Option
     let taken = [of_levels, of_discharges];
     let [levels, discharges] = values(&sheet, taken).map_err(|fault| fault.in_file(path))?;
     for (quantity, column) in [&LEVEL, &DISCHARGE].into_iter().zip(taken) {
-        if quantity.unit_of(&sheet, column, &sheet.remarks(&taken), &Request::default()).is_err() {
-            let what =
-                format!("the file's other text gives the column {} another unit or a factor", sheet.list([column]));
+        let contradicts = |remark: &&str| {
+            quantity.unit_of(&sheet, column, &[&without_measures(remark)], &Request::default()).is_err()
+        };
+        if let Some(remark) = sheet.remarks(&taken).into_iter().find(contradicts) {
+            let what = format!("`{remark:.80}` gives the column {} another unit or a factor", sheet.list([column]));
             let fix = "Write the numbers in the heading's unit, and delete that text";
             return Err(Error::on_line(path, sheet.line, format_args!("{what}. {fix}")));
         }
@@ -59,4 +62,12 @@ fn values(sheet: &Sheet, columns: [usize; 2]) -> Result<[Vec<f64>; 2], Fault> {
     })?;
     let second = first.split_off(sheet.rows.len());
     Ok([first, second])
+}
+
+/// A remark without such as the `600 mm` of a pipe. A power of ten stays, as in `1000 m3/s`, since it may be a factor.
+fn without_measures(remark: &str) -> String {
+    let is_an_amount = |word: &str| numbers::is_number(word) && word.trim_matches(['0', '.', ',']) != "1";
+    let words = Vec::from_iter(remark.split(' '));
+    let is_its_unit = |at: usize| at > 0 && is_an_amount(words[at - 1]) && Label::read(words[at]).words.is_empty();
+    Vec::from_iter((0..words.len()).filter(|&at| !is_its_unit(at)).map(|at| words[at])).join(" ")
 }

@@ -25,8 +25,8 @@ const PRESSURES: [f64; 2] = [85_000.0, 110_000.0];
 const PARTS: [&str; 3] = ["east", "north", "pressure"];
 /// The words by which a variable says that it is the wind's eastward part, its northward part, or neither.
 const MEANINGS: [&str; 3] = [
-    "eastward zonal x u u10 u10m uas ugrd uwnd uwind",
-    "northward meridional y v v10 v10m vas vgrd vwnd vwind",
+    "east eastward zonal u u10 u10m uas ugrd uwnd uwind",
+    "north northward meridional v v10 v10m vas vgrd vwnd vwind",
     "speed direction gust",
 ];
 
@@ -159,9 +159,11 @@ fn contradiction(labels: &[String; 3], part: usize) -> Option<&String> {
     if PARTS[part] == "pressure" {
         return Some(&labels[0]).filter(|standard| *standard == "surface_air_pressure");
     }
-    let meaning = |label: &str| MEANINGS.iter().position(|known| words(label).iter().any(|word| is_among(word, known)));
-    let (label, meaning) = labels.iter().find_map(|label| Some((label, meaning(label)?)))?;
-    (meaning != part).then_some(label)
+    let meanings = |label: &str| {
+        let words = words(&label.replace("x_wind", "east").replace("y_wind", "north"));
+        MEANINGS.map(|known| words.iter().any(|word| is_among(word, known)))
+    };
+    labels.iter().find(|label| meanings(label).contains(&true)).filter(|label| !meanings(label)[part])
 }
 
 /// Bearings that turn the short way.
