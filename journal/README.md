@@ -51,6 +51,11 @@ A page tells what was true when it was written, and says at its top if a later o
 | [confined-trials](confined-trials.md) | running a Python check in a fork that can change nothing, and why the audit stays outside |
 | [what-the-audit-may-cost](what-the-audit-may-cost.md) | the head start for first calls, so that no long member runs twice |
 | [one-script-in-every-way](one-script-in-every-way.md) | reads after the block, threads above it, daemons, a cell's layer, pinned packages and dask |
+| [recorded-choices](recorded-choices.md) | why a choice waits for the record, and a proposal does not |
+| [origins-of-exports](origins-of-exports.md) | keeping the exports of an abandoned try out of the results |
+| [signals-under-the-watch](signals-under-the-watch.md) | signals without tracing, and a listener that never blocks |
+| [controls-for-trials](controls-for-trials.md) | when a trial may blame a kernel |
+| [one-list-of-inputs](one-list-of-inputs.md) | links and companion files, alike for `run`, `submit` and `verify` |
 
 ## Saves and recovery
 
@@ -95,6 +100,9 @@ A page tells what was true when it was written, and says at its top if a later o
 | [listings](listings.md) | how a resume tells an import's listing from a search, and sees new names on a cluster |
 | [hearing-what-a-program-opens](hearing-what-a-program-opens.md) | how a resume sees every file and variable, and what that costs |
 | [checks-that-write-nothing](checks-that-write-nothing.md) | `verify`'s overlay, inputs on a tmpfs, and the times and companions of shipped files |
+| [nothing-waits-for-one-machine](nothing-waits-for-one-machine.md) | restores, copies and repairs beside a slow disk or link |
+| [copies-no-longer-yield](copies-no-longer-yield.md) | taking out the rule that starved saves, and what that costs |
+| [racing-uploads](racing-uploads.md) | storing a part from its quickest holder |
 
 ## The standing cluster
 
@@ -133,6 +141,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [witnesses](witnesses.md) | agents and clients that notice when the registry goes back in time |
 | [starved-cores](starved-cores.md) | keeping a leader when agents wait for cores |
 | [results-in-place](results-in-place.md) | opening results where they lie, with no copy |
+| [one-gate-for-removal](one-gate-for-removal.md) | the one function that lets confirmed work go |
 
 ## The flood solver
 
@@ -192,6 +201,8 @@ A page tells what was true when it was written, and says at its top if a later o
 | [sudden-fronts](sudden-fronts.md) | why lone cells under a sudden front stay too fast |
 | [brief-peaks](brief-peaks.md) | why brief peaks keep their long steps |
 | [losses-from-rain](losses-from-rain.md) | losses that are taken from the rain |
+| [crests-and-steps](crests-and-steps.md) | weirs as walls, crests by their true length, and drowned steps |
+| [sound-sewers](sound-sewers.md) | why sewers made energy, and how near they now come to SWMM |
 
 ## A flood's inputs and maps
 
@@ -217,6 +228,10 @@ A page tells what was true when it was written, and says at its top if a later o
 | [rounded-maps](rounded-maps.md) | halving the maps of a large grid |
 | [fresh-pages](fresh-pages.md) | what new pages of memory cost a client and a node |
 | [generated-terrain](generated-terrain.md) | terrain of any size that drains |
+| [attributes-and-markers](attributes-and-markers.md) | units and missing values in a layer's attributes |
+| [receptors-by-steps](receptors-by-steps.md) | a house takes only the water on its own side of a wall |
+| [labelled-arrays](labelled-arrays.md) | following the coordinates and units of Python's arrays and tables |
+| [one-call-one-view-of-s3](one-call-one-view-of-s3.md) | why nothing about S3 outlives a call |
 
 ## Checks and measurements
 
@@ -251,6 +266,7 @@ Each page has the cause, the fix and the test. [The known issues](../README.md#k
 | area | subject |
 | --- | --- |
 | [The solver](bugs/solver/README.md) | edges, levels, structures and time steps |
+| [Sewers](bugs/sewers/README.md) | pipes, structures and SWMM's files |
 | [A flood's inputs](bugs/inputs/README.md) | rasters, series, shapes and their units |
 | [Continuing a flood](bugs/continuing/README.md) | kept states, and runs that go on from them |
 | [Programs](bugs/programs/README.md) | Python, C and Rust, and the checks of their kernels |

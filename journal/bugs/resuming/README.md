@@ -1,10 +1,12 @@
 # Bugs: resuming
 
-- [A Python run went on through an upgrade, and mixed two releases' halos](upgrade-mixed-two-releases-halos.md)
+- [`--rates=FILE` was no input](file-after-an-equals-sign-was-no-input.md)
+- [A cluster took a hash and a date for equal](a-cluster-took-a-hash-for-a-date.md)
 - [A file that arrived during a run was never noted](arriving-file-was-never-noted.md)
 - [A mapped input in memory was changed and changed back](a-mapped-input-in-memory.md)
 - [A new Zarr array refused a resume](a-new-zarr-array-refused-a-resume.md)
 - [A package changed, kept its version, and was mixed in](a-package-changed-under-one-version.md)
+- [A Python run went on through an upgrade, and mixed two releases' halos](upgrade-mixed-two-releases-halos.md)
 - [A rebuild lost a flood's saves](a-rebuild-lost-a-floods-saves.md)
 - [A rebuilt package's data was mixed](a-rebuilt-packages-data-was-mixed.md)
 - [A replay hid a node's different call](replay-hides-a-different-call.md)
@@ -19,6 +21,7 @@
 - [A resume missed what libraries and patterns find](resume-missed-what-libraries-and-patterns-find.md)
 - [A resume mixed in files and variables with computed names](resume-missed-computed-names.md)
 - [A resume mixed two versions of a file](a-resume-mixed-two-versions.md)
+- [A resume mixed versions in six more ways](six-ways-past-the-watch.md)
 - [A resume on a cluster mixed two versions of a file](a-clusters-resume-mixed-two-versions.md)
 - [A resume on fewer stand-in machines crashed](a-resume-on-fewer-machines-crashed.md)
 - [A resume took a rewritten input for an output](resume-took-a-rewritten-input-for-an-output.md)
@@ -43,4 +46,3 @@
 - [Unlike builds of one source were mixed](unlike-builds-were-mixed.md)
 - [With a damaged record, a resume mixed two versions of a package](lost-record-forgets-packages.md)
 - [Wrapped scripts, C programs and `ll.flood.run` mixed two releases](programs-mixed-two-releases.md)
-- [`--rates=FILE` was no input](file-after-an-equals-sign-was-no-input.md)

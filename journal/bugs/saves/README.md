@@ -15,18 +15,22 @@
 - [A new keeper held every walk for ever](new-keeper-held-the-walks.md)
 - [A node stayed on a machine that couldn't reach its inputs](a-node-stayed-cut-off-from-its-inputs.md)
 - [A node that no disk took restarted without end](a-node-restarted-without-end.md)
+- [A notice lost a stopped run's save beside a slow machine](a-notice-lost-a-save-beside-a-slow-machine.md)
 - [A repair made the registry forget early exports that a save had](repair-forgets-saved-exports.md)
 - [A resized run stalled with one machine down](resized-run-stalls.md)
 - [A returning machine's old folder cost the unsaved work](an-old-folder-cost-the-unsaved-work.md)
 - [A roll-back compared the sound walk with the rotten one](roll-back-kept-rotten-marks.md)
 - [A run of fewer nodes than copies had too few copies](fewer-nodes-than-copies.md)
 - [A run on one machine redid work when it spread out](work-redone-on-one-machine.md)
+- [A run stood still while one node restored to a slow disk](a-run-waited-for-a-restore-to-a-sick-disk.md)
 - [A run went back although one machine might have had its save](one-copy-destroyed-and-one-away.md)
 - [A run's saves were deleted for want of a record, or by another command](saves-deleted-for-want-of-a-record.md)
+- [A save lacked a proposal that other nodes had read](a-save-lacked-a-proposal-that-others-had-read.md)
 - [A save that was only found on the disks had no roster](a-found-save-had-no-roster.md)
 - [A save to a slow disk was abandoned after 120 s](slow-save-abandoned.md)
 - [A search gave up the committed save for good](search-drops-the-committed-save.md)
 - [A slow save was not waited for, and three loose checks of the simulator](a-move-did-not-wait-for-a-slow-save.md)
+- [A small run did not save round a slow disk](a-small-run-did-not-save-round-a-slow-disk.md)
 - [A sound record was doubted](sound-record-doubted.md)
 - [A stop named only some of the lost tiles](stop-names-only-some-tiles.md)
 - [A working copy that went was never laid out again](lost-working-copy-stopped-saves.md)
@@ -53,7 +57,11 @@
 - [Rot late in a long log of reads outlived saves](rot-late-in-a-log-of-reads.md)
 - [Rot on a machine that was then lost reached results and early exports](rot-on-a-lost-machine.md)
 - [Saves counted with all copies on one machine](saves-on-one-machine.md)
+- [Saves shunned a zone long after its disk was full](saves-shunned-a-zone-whose-disk-had-been-full.md)
+- [Saves stayed slow after the network had recovered](saves-stayed-slow-after-a-jam.md)
+- [Snapshots let one slow disk stop all saves](snapshots-let-one-slow-disk-stop-all-saves.md)
 - [Stops named no tile, too few, or safe ones](missing-tiles-not-named.md)
+- [The last save had one copy beside three idle voters](the-last-save-had-one-copy-beside-idle-voters.md)
 - [Three copies became two](three-copies-became-two.md)
 - [Three faults with old records, in a million seeds](old-records-in-a-million-seeds.md)
 - [True records were doubted, and any two absent machines then stopped the run](true-records-were-doubted.md)
