@@ -15,7 +15,8 @@ All of it was in statics, as were the clients and their runtime. The Python clie
 A `CallState` is a thread's pointer to its call's state. Only two places start threads that read inputs, `in_parallel` and a private run, and both pass it on. An open object holds its own.
 A thread that has none falls back on the command's, which Python never sets. So a forgotten thread is refused, and can't read stale bytes.
 
-The client's keys, connections and runtime are part of that state, and start at the first request.
+The client's keys, connections and runtime are part of that state, and start at the first request. At first an open object kept them alive. The cache of open rasters outlasts a call, so threads stayed, and a fork that then
+dropped them failed. Now the call alone owns the client.
 
 `ll.flood.run` had read S3 by accident, once any `submit` had been made. Refusing it always would have broken those programs, so it now reads S3 as the command does. Under the command it is refused, since nothing
 would make the nodes agree on the bytes.

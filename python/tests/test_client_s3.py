@@ -1,6 +1,7 @@
 """One process reads inputs in S3 in many calls, while objects come, change and fail. The server is a local mock."""
 
 import concurrent.futures
+import contextlib
 import hashlib
 import http.server
 import multiprocessing
@@ -13,6 +14,7 @@ import numpy as np
 import pytest
 import rasterio
 from conftest import PATIENCE, started
+from test_requirements import until
 
 POND = {"terrain": ll.flood.Raster(np.full((20, 20), 50.0), 10), "edges": "closed", "duration_s": 360}
 
@@ -124,3 +126,9 @@ def test_an_array_lies_on_tiles_in_s3_that_all_threads_read(bucket):
     scenario = {**POND, "terrain": "s3://radar/lidar", "duration_s": 1, "initial_depth": np.full((400, 800), 0.5)}
     for result in ll.flood.run(scenario, threads=4), ll.Cluster().submit(scenario).result():
         assert result.volume["initial_m3"] == 160_000
+
+    def has_no_threads_for_s3():
+        with contextlib.suppress(OSError):
+            return all(it.read_text() != "inputs\n" for it in Path("/proc/self/task").glob("*/comm"))
+
+    until(has_no_threads_for_s3)

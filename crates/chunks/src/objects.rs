@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use ledgerline_files::{CallState, Hashes, about, hash_piece, in_bucket, in_parallel, normalized};
 use lru::LruCache;
@@ -55,7 +55,8 @@ type Blocks = LruCache<(PathBuf, u64), Arc<[u8]>>;
 /// All that one call knows of S3. For the command, the call is the process. Nothing of it is seen by any other call.
 #[derive(Default)]
 struct Visit {
-    buckets: Option<Box<dyn Buckets>>,
+    /// The call owns it. An open object may outlast the call, and must not keep its threads.
+    buckets: Option<Weak<dyn Buckets>>,
     listed: Mutex<HashMap<PathBuf, Arc<OnceLock<Listed>>>>,
     failed_listing: OnceLock<String>,
     /// The version of each [`Object`] that has been read, and its hash if that has been taken.
@@ -63,26 +64,31 @@ struct Visit {
     blocks: OnceLock<Mutex<Blocks>>,
 }
 
-static OF_THE_COMMAND: OnceLock<Arc<Visit>> = OnceLock::new();
+static OF_THE_COMMAND: OnceLock<(Arc<Visit>, Arc<dyn Buckets>)> = OnceLock::new();
 
 /// Gives the command its client, for as long as it lives. No other program has to link one.
 pub fn use_buckets(buckets: impl Buckets + 'static) {
-    OF_THE_COMMAND.get_or_init(|| Visit { buckets: Some(Box::new(buckets)), ..Visit::default() }.into());
+    let buckets: Arc<dyn Buckets> = Arc::new(buckets);
+    OF_THE_COMMAND.get_or_init(|| (Visit::through(Some(&buckets)).into(), buckets));
 }
 
 /// Does `work` as one call of a process that may make many. It sees S3 afresh through `buckets`, or is refused it.
-pub fn with_buckets<T>(buckets: Option<Box<dyn Buckets>>, work: impl FnOnce() -> T) -> T {
-    CallState::new(Visit { buckets, ..Visit::default() }).during(work)
+pub fn with_buckets<T>(buckets: Option<Arc<dyn Buckets>>, work: impl FnOnce() -> T) -> T {
+    CallState::new(Visit::through(buckets.as_ref())).during(work)
 }
 
 impl Visit {
-    fn current() -> Arc<Self> {
-        CallState::current().get().or_else(|| OF_THE_COMMAND.get().cloned()).unwrap_or_default()
+    fn through(buckets: Option<&Arc<dyn Buckets>>) -> Self {
+        Self { buckets: buckets.map(Arc::downgrade), ..Self::default() }
     }
 
-    fn reach(&self, path: &Path) -> io::Result<(&dyn Buckets, (String, String))> {
+    fn current() -> Arc<Self> {
+        CallState::current().get().or_else(|| OF_THE_COMMAND.get().map(|it| it.0.clone())).unwrap_or_default()
+    }
+
+    fn reach(&self, path: &Path) -> io::Result<(Arc<dyn Buckets>, (String, String))> {
         let unable = || io::Error::other("a run's own program can't read from S3. Copy the object to a file");
-        self.buckets.as_deref().zip(in_bucket(path)).ok_or_else(unable)
+        self.buckets.as_ref().and_then(Weak::upgrade).zip(in_bucket(path)).ok_or_else(unable)
     }
 }
 

@@ -156,7 +156,7 @@ pub fn solve_flood(
 
 /// Does `work` with a scenario's inputs as a new process would: with the default rounding, and knowing nothing of S3.
 pub fn as_one_call<T>(reads_s3: bool, work: impl FnOnce() -> T) -> T {
-    with_buckets(reads_s3.then(|| Box::new(S3Inputs::default()) as _), || with_default_rounding(work))
+    with_buckets(reads_s3.then(|| Arc::new(S3Inputs::default()) as _), || with_default_rounding(work))
 }
 
 /// Does `work` with a file that messages call by this name, on a thread of its own, which has none of a node's state.
