@@ -1,10 +1,13 @@
 """Maps of maxima on the pixels of sub-grid cells, as a run goes on."""
 
+import shutil
 from functools import cache
+from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import centres, known_issue, on_array
+from conftest import ROOT
+from floods import attempt, cells, centres, known_issue, on_array, solve
 
 east, north = centres(64, 160, 1)
 FLOODS = [(seed, pixels) for seed in range(4) for pixels in (4, 8)]
@@ -42,6 +45,17 @@ def test_speeds_and_hazards_of_such_a_flood_are_those_of_its_pixels_on_average(p
 def test_each_map_is_the_same_without_the_other():
     for name in "max_speed", "max_hazard":
         assert (maxima(0, 8, 1200, (name,))[name] == maxima(0, 8, 1200)[name]).all()
+
+
+def test_a_state_of_0_7_0_with_speeds_and_no_hazards_keeps_its_speeds():
+    shutil.copytree(ROOT / "crates/flood/tests/fixtures/kept-speeds", ".", dirs_exist_ok=True)
+    keys = Path("first.toml").read_text().removeprefix("duration_s = 400\n")
+    second = solve("second", 410, 'continue_from = "first"\n' + keys)
+    early, late = (np.nan_to_num(cells(it / "max_speed.tif")) for it in (Path("first"), second))
+    assert late[early > 0.3] == pytest.approx(early[early > 0.3], rel=0.01)
+    keys = keys.replace('["max_speed"]', '["max_speed", "max_hazard"]')
+    assert attempt("third", 420, 'continue_from = "second"\n' + keys).returncode == 2
+    solve("afresh", 420, 'continue_from = "second"\nmaxima_from_s = 410\n' + keys)
 
 
 @known_issue

@@ -83,7 +83,9 @@ fn refine_greatest(flow: &mut Flow, model: &Arc<Model>, basin: &Basin, maps: Vec
     }
     let record = |line| record_map(model, basin, String::new(), line, end_s).planes;
     let has_flow = maps.iter().any(|(_, quantity)| matches!(quantity, Quantity::Speed2 | Quantity::Hazard2));
-    let lines = [Line::Speed2, Line::Hazard2].into_iter().filter(|_| has_flow && model.scenario.subgrid.is_some());
+    let (flows, kept) = ([Line::Speed2, Line::Hazard2], Lines::of(&model.scenario));
+    let has_both = flows.iter().all(|&line| kept.place(line).is_some());
+    let lines = flows.into_iter().filter(|_| has_flow && has_both && model.scenario.subgrid.is_some());
     refine(flow, model, (&record(Line::Depth), &least, &Vec::from_iter(lines.map(record))), maps);
 }
 

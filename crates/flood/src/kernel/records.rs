@@ -11,7 +11,7 @@ use ledgerline_flood_io::{MapKind, Scenario};
 use super::cols::Cols;
 use super::slabs::Layer;
 use super::{DEPTH, SIDE};
-use crate::ground;
+use crate::{ground, state};
 
 /// One record of each cell.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,9 +83,10 @@ impl Lines {
         let mut lines = Self { places: [None; _], count: 0 };
         let (is_mapped, flows) =
             (|line: &Line| line.map().is_none_or(|map| scenario.maps.contains(&map)), [Line::Speed2, Line::Hazard2]);
-        // On pixels, either of those is drawn from both.
+        // On pixels, either of those is drawn from both. A record that missed the flood's peak would be worse than none.
         let needs_both = scenario.subgrid.is_some() && flows.iter().any(is_mapped);
-        for line in ALL.into_iter().filter(|line| is_mapped(line) || needs_both && flows.contains(line)) {
+        let is_partner = |line: &Line| needs_both && flows.contains(line) && !state::lacks(scenario, *line);
+        for line in ALL.into_iter().filter(|line| is_mapped(line) || is_partner(line)) {
             lines.places[line as usize] = Some(lines.count);
             lines.count += 1;
         }

@@ -23,6 +23,16 @@ pub fn keep(flow: &mut Flow, model: &Model) -> Result<Vec<String>> {
     Ok(files)
 }
 
+fn has(state: &KeptState, line: Line) -> bool {
+    state.has(&format!("end/{}", record_map(line).0))
+}
+
+/// Whether a scenario goes on with the maxima of a state that doesn't have some record.
+pub fn lacks(scenario: &Scenario, line: Line) -> bool {
+    let goes_on = |state: &KeptState| scenario.maxima_from_s.is_none_or(|from_s| from_s < state.time_s());
+    scenario.continue_from.as_ref().is_some_and(|state| goes_on(state) && !has(state, line))
+}
+
 /// The time from which a scenario's records count, if it continues a state that ended at `end_s`. If they count from
 /// before then, the state must have them all, from that very time.
 pub fn from_s(state: &KeptState, scenario: &Scenario, end_s: f64) -> Result<f64> {
@@ -40,9 +50,8 @@ pub fn from_s(state: &KeptState, scenario: &Scenario, end_s: f64) -> Result<f64>
             .error(format_args!("its maxima count from {kept_s} s. Delete `maxima_from_s`, {afresh}"))
             .into());
     }
-    let is_lacking = |&line: &Line| !state.has(&format!("end/{}", record_map(line).0));
-    let lacking = Lines::of(scenario).iter().filter(is_lacking).filter_map(Line::map);
-    let lacking = Vec::from_iter(lacking.filter(|map| scenario.maps.contains(map)).map(MapKind::name));
+    let lacking = Lines::of(scenario).iter().filter(|&line| !has(state, line));
+    let lacking = Vec::from_iter(lacking.filter_map(Line::map).map(MapKind::name));
     if lacking.is_empty() {
         return Ok(from_s);
     }

@@ -35,6 +35,7 @@ use crate::kernel::records::Line;
 use crate::kernel::{DEPTH, U, V, soil};
 use crate::tally::{LEDGER, Sum};
 use culverts::Transit;
+pub use maxima::lacks;
 pub use passed::Totals;
 pub use resumed::Resumed;
 pub use writer::StateWriter;

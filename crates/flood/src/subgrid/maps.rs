@@ -30,8 +30,8 @@ pub enum Quantity {
 }
 
 /// Puts some maps on the pixels, if the terrain is sub-grid. `depths` says where their water is, and each plane is a block's.
-/// A pixel is at `least` as deep as in some maps that are on the pixels already. Maps of the greatest speed and hazard need the
-/// records of both, as `peaks`.
+/// A pixel is at `least` as deep as in some maps that are on the pixels already. Maps of the greatest speed and hazard use the
+/// records of both as `peaks`, if there are both.
 pub fn refine<'a>(
     flow: &mut Flow,
     model: &Arc<Model>,
