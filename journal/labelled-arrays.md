@@ -19,6 +19,10 @@ We feared that the CSV reader would refuse many tables that had worked. Of 15 pl
 
 **What we got wrong first.** A model that tried to break this found three new faults. Sorting a dict's keys, for tokens, reordered `reduce`, and gave a median of maxima. xarray keeps `units` through arithmetic, so `feet * 0.3048` was converted again.
 And an array on the terrain's own coordinates was refused or moved if a `Raster` had put the terrain elsewhere. Now `reduce` keeps its order, and such an array lies on the terrain. An attribute that would change the values
-counts only while the array has its file's `encoding`, which arithmetic drops. Otherwise it is in doubt, and refused.
+is in doubt, and refused. At first it was believed while the array had its file's `encoding`, which arithmetic drops. But `*=`, `.values = ...` and `copy(data=...)` keep that,
+and rain was then 25 times too heavy. So no array of xarray or pandas is trusted to convert itself. The cost is one key, such as `unit`, for an array that is straight from a file. Arrays of Zarr and HDF5, and quantities, are still converted.
 
-**What it can't know.** Arithmetic in place keeps the encoding, so the attribute is then believed. `valid_range` is ignored, since xarray leaves it in packed units.
+`full_like(terrain, 0.03)` has the terrain's metres, and was refused as a roughness. A length is now ignored where none could be meant. On rain and infiltration it is still refused, since it may be a total.
+The tests are `test_a_unit_is_in_doubt_however_the_values_were_changed` and `test_an_array_made_like_the_terrain_has_no_unit_of_length_where_none_could_be_meant`.
+
+**What it can't know.** A marker such as `_FillValue = 0` is believed, even if the array has it from another. `valid_range` is ignored, since xarray leaves it in packed units.

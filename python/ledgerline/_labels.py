@@ -133,8 +133,8 @@ def unit_of(given: Any) -> str:
 
 
 def may_be_stale(given: object) -> bool:
-    """Whether its attributes may be older than its values. Arithmetic keeps them, and drops a file's `encoding`."""
-    return (hasattr(given, "dims") or hasattr(given, "iloc")) and not getattr(given, "encoding", None)
+    """Whether its attributes may be older than its values. xarray and pandas keep them through arithmetic."""
+    return hasattr(given, "coords") or hasattr(given, "set_dims") or hasattr(given, "iloc")
 
 
 def refuse_a_stale_unit(given: object, wanted: str | None, what: str) -> None:
@@ -143,7 +143,7 @@ def refuse_a_stale_unit(given: object, wanted: str | None, what: str) -> None:
     if wanted and is_an_attribute and may_be_stale(given) and unit_ratio(stated, wanted) not in (None, 1):
         raise ValueError(
             f"{what} has the attribute `units` = {stated!r}, but may have been converted since it got that. If it is "
-            f"in {wanted}, set the attribute to that. If not, convert it, or for a raster give "
+            f"in {wanted}, set the attribute to that. If not, convert it and then do so, or for a raster give "
             f'{{"file": ..., "unit": "{stated}"}}'
         )
 

@@ -31,7 +31,7 @@ _RAIN = "rain_mm_h"
 _TABLE_KEYS = {_RAIN, "m3_s", "level_m", "observed", "opening", "speed_m_s", "from_deg", "rating"}
 # The unit of a key's numbers, by the end of its name.
 _UNITS = {"_mm_h": "mm/h", "m3_s": "m3/s", "_m_s": "m/s", "_s": "s", "_mm": "mm", "_m": "m", "initial_depth": "m"}
-_UNITS |= {"terrain": "m", "opening": "share", "from_deg": "degrees"}
+_UNITS |= {"terrain": "m", "raster": "m", "opening": "share", "from_deg": "degrees"}
 _SAY_WHERE = "Say where it lies, with ll.flood.Raster(values, transform=...)"
 
 _KEEP_IN_A_FILE = r", and the file declares no nodata value\. If it is (.*), write -9999 for the (\d+) in this command"
@@ -261,9 +261,13 @@ class Document:
                 {str(name): it for name, it in holder.items()}[str(key)] if isinstance(holder, Mapping) else holder[key]
             )
             is_overruled |= isinstance(holder, Mapping) and holder.get("unit") is not None
+        wanted = _unit_of_key(keys, "")
         if not is_overruled:
-            _labels.refuse_a_stale_unit(array, _unit_of_key(keys, ""), _label(keys))
-        return _labels.cells(array, _label(keys))
+            _labels.refuse_a_stale_unit(array, wanted, _label(keys))
+        cells = _labels.cells(array, _label(keys))
+        # No roughness, class or share is a length. Such an array has its unit from the terrain that it was made like.
+        is_left_over = wanted is None and _labels.may_be_stale(array) and unit_ratio(cells.unit, "m") is not None
+        return cells._replace(unit="") if is_left_over else cells
 
     def _placed(self, raster: Raster, keys: _Keys) -> MemoryInput:
         """The place that it is given overrules its array's coordinates, but those still say which way it runs."""

@@ -1,6 +1,7 @@
 """A dict gives the bits of the same data in files, however its arrays and tables are labelled, or it is refused."""
 
 import datetime
+import functools
 import tomllib
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pandas as pd
 import pytest
 import rasterio
 import xarray
+import zarr
 from floods import assert_same_results
 from ledgerline.flood import Raster
 
@@ -30,6 +32,11 @@ def labelled(values, **attributes):
 def loaded(array):
     array.to_netcdf("array.nc")
     return xarray.load_dataarray("array.nc")
+
+
+def stored(array):
+    """One that is still in its file, so that its attributes are that file's."""
+    return zarr.create_array(zarr.storage.MemoryStore(), data=array.values, attributes=array.attrs)
 
 
 def write(name, values, place=PLACE, unit=""):
@@ -113,15 +120,17 @@ def test_what_is_in_doubt_is_refused(frame, message):
 
 
 def test_units_packing_and_markers_are_followed():
-    frame = loaded(labelled(RATES / 3600, units="kg m-2 s-1"))
+    frame = labelled(RATES / 3600, units="kg m-2 s-1")
     right = rained(write("rain.tif", frame.values, unit="kg m-2 s-1"))
+    assert_same_results(rained({"file": frame, "unit": frame.units}), right)
+    frame = stored(frame)
     assert_same_results(rained(frame), right)
     assert_same_results(rained(Raster(frame, transform=PLACE)), right)
     ll.flood.save({**BASIN, "rain_mm_h": [(0, frame), (300, 0)]}, "saved.toml")
     assert_same_results(ll.flood.run(tomllib.loads(Path("saved.toml").read_text())), right)
     assert_same_results(rained({"file": labelled(RATES, units="in/h"), "unit": "mm/h"}), rained(RATES))
     assert_same_results(rained(labelled((2 * RATES - 6).astype("i2"), scale_factor=0.5, add_offset=3)), rained(RATES))
-    assert rained(loaded(xarray.DataArray(0.01, attrs={"units": "kg m-2 s-1"}))).volume["rain_m3"] == pytest.approx(120)
+    assert rained(stored(xarray.DataArray(0.01, attrs={"units": "kg m-2 s-1"}))).volume["rain_m3"] == pytest.approx(120)
     holed = Raster(labelled(np.where(ROW + COLUMN < 3, 0, HEIGHTS), _FillValue=0), transform=PLACE)
     assert np.array_equal(np.isnan(rained(10, terrain=holed).maps["depth"]), ROW + COLUMN < 3)
 
@@ -130,7 +139,7 @@ def test_new_depths_keep_their_mask_their_unit_and_their_place():
     state = rained(RATES, keep_state=True).state
     masked = dask.array.ma.masked_equal(dask.array.from_array(1.0 * (ROW < 5), 7), 0)
     assert np.array_equal(state.with_depth(masked).depth, np.where(ROW < 5, 1, state.depth))
-    assert state.with_depth(loaded(labelled(RATES, units="cm"))).depth == pytest.approx(RATES / 100)
+    assert state.with_depth(stored(labelled(RATES, units="cm"))).depth == pytest.approx(RATES / 100)
     with pytest.raises(ValueError, match="not the centres"):
         state.with_depth(labelled(RATES).assign_coords(y=Y + 100))
 
@@ -194,6 +203,31 @@ def test_attributes_that_arithmetic_may_have_left_behind_are_refused():
         with pytest.raises(ValueError, match="may have been"):
             rained(frame, **keys)
     assert_same_results(rained(converted.assign_attrs(units="mm/h")), rained(RATES * 25.4))
+
+
+def test_a_unit_is_in_doubt_however_the_values_were_changed():
+    rain, feet, depths = (loaded(labelled(RATES, units=it)) for it in ("in/h", "ft", "cm"))
+    rain *= 25.4
+    feet.values = HEIGHTS
+    below = loaded(labelled(-HEIGHTS, positive="down")).copy(data=HEIGHTS)
+    terrains = [{"terrain": Raster(it, transform=PLACE)} for it in (feet, below)]
+    for keys in {"rain_mm_h": [(0, rain), (300, 0)]}, {"edit": [{"raster": feet}]}, *terrains:
+        with pytest.raises(ValueError, match="may have been"):
+            rained(10, **keys)
+    with pytest.raises(ValueError, match="may have been"):
+        rained(10, keep_state=True).state.with_depth(depths)
+    assert_same_results(rained({"file": rain, "unit": "mm/h"}), rained(RATES * 25.4))
+    assert_same_results(rained(10, terrain={"file": Raster(feet, transform=PLACE), "unit": "m"}), rained(10))
+
+
+def test_an_array_made_like_the_terrain_has_no_unit_of_length_where_none_could_be_meant():
+    like = functools.partial(xarray.full_like, loaded(labelled(HEIGHTS, units="metre")))
+    soils = [{"model": "curve-number", "cn": it} for it in (like(95), np.full((20, 20), 95.0))]
+    right = rained(100, manning=np.full((20, 20), 0.03), infiltration_mm_h=soils[1])
+    assert_same_results(rained(100, manning=like(0.03), infiltration_mm_h=soils[0]), right)
+    # Rain in metres may be a total.
+    with pytest.raises(ValueError, match="metre"):
+        rained(like(0.01))
 
 
 def test_an_array_with_the_terrains_coordinates_lies_on_it_wherever_that_is_put():
