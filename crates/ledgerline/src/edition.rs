@@ -23,7 +23,8 @@ pub fn allow(part: Changed) -> Result<()> {
     ensure!(
         !edition().differs_in(part) || std::env::var_os(NODE_ENV).is_none(),
         "this run began under another release, whose {part} can give other values, and a result could mix the two. \
-         Its saves are kept: run or submit it again, from the start"
+         Its saves are kept: run or submit it again, from the start. On a cluster, use this release's command, once the \
+         cluster's upgrade is final"
     );
     Ok(())
 }

@@ -89,10 +89,12 @@ impl Registry {
 mod tests {
     use ledgerline_api::{Reply, Request, delivery};
     use ledgerline_core::control::{Launch, Order, Report};
+    use ledgerline_core::edition::Changed;
     use ledgerline_wire::link::Service;
 
     use super::*;
     use crate::Change;
+    use crate::early::tests::stopped_with;
     use crate::session::{Down, Hello, Up, Verdict};
 
     #[test]
@@ -100,6 +102,18 @@ mod tests {
         type OfClients = (Service, Request, Reply, delivery::Request, Result<delivery::Reply, delivery::Error>);
         type OfAgents = (Hello, Verdict, Up, Down, Launch, Order, Report);
         ledgerline_shapes::assert_kept::<(OfClients, OfAgents, Registry, Change)>("cluster");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_a_script_with_its_own_new_python_may_solve_floods_during_an_upgrade() {
+        let mut package = stopped_with(Box::default()).spec.package.clone();
+        (package.python, package.protocol) = (Some("/new/bin/python".into()), Some(Protocol::OF_0_8));
+        Registry::default().settle_release(&mut package);
+        assert!(
+            !package.protocol().edition().differs_in(Changed::FloodSolver),
+            "known issue: it is refused the solver"
+        );
     }
 
     #[test]
