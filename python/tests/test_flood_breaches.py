@@ -235,3 +235,20 @@ def test_a_state_of_0_6_1_whose_notch_cut_a_cross_bank_goes_on(kept):
     for out in second, solve("third", 110, 'continue_from = "second"\n' + keys):
         assert_balanced(out)
         assert json.loads((out / "volume.json").read_text())["infiltration_m3"] == 0
+
+
+@pytest.mark.parametrize("subgrid", [False, True])
+def test_a_manhole_in_a_notch_changes_no_bit_of_a_continued_run(subgrid):
+    write_grid(60, 120, 5, bank)
+    Path("net.inp").write_text(
+        "[OPTIONS]\nFLOW_UNITS CMS\n[JUNCTIONS]\nA 8 6 0 0\n[OUTFALLS]\nO 7 FREE\n[CONDUITS]\nP A O 100 0.013 0 0\n"
+        "[XSECTIONS]\nP CIRCULAR 0.5\n[COORDINATES]\nA 192 152\n"
+    )
+    keys = f'{CLOSED}sewer = {{ swmm = "net.inp" }}\nlevel = [{{ edge = "west", level_m = [[0, 10], [100, 13]] }}]\n'
+    keys += f"{LEVEE}breach = {{ time_s = 150, x = 200, y = 150, width_m = 40, crest_m = 10.5 }}"
+    if subgrid:
+        keys = keys.replace('"dem.asc"', '{ file = "dem.asc", cell_m = 10, subgrid = true }')
+    solve("first", 400, "keep_state = true\n" + keys)
+    second, whole = solve("second", 500, 'continue_from = "first"\n' + keys), solve("whole", 500, keys)
+    for file in "depth.tif", "sewer_peaks.csv":
+        assert (second / file).read_bytes() == (whole / file).read_bytes()

@@ -12,6 +12,7 @@ use super::{DEPTH, FILM_M, Tiles, storage};
 use crate::boundary::ByRow;
 use crate::ground::Ground;
 use crate::sewer::{Manhole, Share};
+use crate::subgrid::notches::Notches;
 use crate::{GRAVITY, Model};
 
 /// A sewer's node costs as much in a task as this many updates of cells.
@@ -59,11 +60,22 @@ fn street(block: &Block, surface: (&Ground<'_>, &[f32]), manhole: &Manhole, cell
 }
 
 /// Shows a block's nodes their streets before a run's first step. Those that an earlier run has left so stay as they are.
-pub fn open(model: &Model, block: &Block, ground: Ground<'_>, water: &[f32], state: &mut [u64]) {
+pub fn open(
+    model: &Model,
+    block: &Block,
+    ground: Ground<'_>,
+    water: &[f32],
+    state: &mut [u64],
+) -> ledgerline::Result<()> {
     let Some(share) = model.sewerage.laid.as_ref().and_then(|laid| laid.share(model.settings.layout, block.index))
     else {
-        return;
+        return Ok(());
     };
+    // A breach may have lowered a street since time 0.
+    let (scenario, time_s) = (&model.scenario, model.start_s());
+    let (bed, stair) = (ground.bed_at(scenario, block, time_s), Notches::default().at(model, block, ground, time_s)?);
+    let tables = stair.as_ref().map_or(ground.tables, |stair| stair.tables(scenario, block));
+    let ground = Ground { tables, ..ground.with_bed(&bed) };
     let stores = share.stores(state);
     for manhole in share.manholes.iter().filter(|manhole| manhole.is_own) {
         let [level_m, area_m2] = street(block, (&ground, water), manhole, model.cell_m2());
@@ -73,6 +85,7 @@ pub fn open(model: &Model, block: &Block, ground: Ground<'_>, water: &[f32], sta
             }
         }
     }
+    Ok(())
 }
 
 impl<'a> Trade<'a> {
