@@ -1,9 +1,11 @@
 """Random uses of files, and random edits before a resume, against one oracle: whether what was read has changed."""
 
+import contextlib
 import os
 import random
 import re
 import shutil
+import sqlite3
 import subprocess
 import tempfile
 from pathlib import Path
@@ -153,3 +155,25 @@ def test_the_folders_that_a_program_has_made_and_removed_are_forgotten(scene):
     killed(scene, f"import tempfile\nfor _ in range(50):\n    {passing}")
     (notes,) = Path("out").rglob("undeclared-2")
     assert b"case-of-" not in notes.read_bytes()
+
+
+def database():
+    db = sqlite3.connect("gauges.db", isolation_level=None)
+    db.executescript("pragma journal_mode=wal; create table if not exists rain(mm)")
+    return contextlib.closing(db)
+
+
+@pytest.mark.parametrize("named", [[], ["--input=gauges.db"]])
+@pytest.mark.parametrize("mode", ["ro", "rw"])
+def test_a_commit_counts_in_a_log_that_the_programs_reading_has_made(scene, monkeypatch, mode, named):
+    monkeypatch.setattr("test_undeclared.RUN", RUN + named)
+    with database():
+        pass
+    reads = (
+        f"db = sqlite3.connect('file:gauges.db?mode={mode}', uri=True)\ndb.execute('select * from rain')\ndb.close()"
+    )
+    # The second try shows that the reader's own traces stop no resume, even in a listed folder.
+    killed(scene, f"os.listdir()\n{reads}", times=2)
+    with database() as db:
+        db.execute("insert into rain values (1)")
+        assert "gauges.db-wal. Undo" in scene.command(*RUN, *named, "model.py", code=2)

@@ -2,8 +2,10 @@
 //!
 //! Mere readers make empty ones, remove those, and move their times. So only their bytes count, and an empty one is none.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use crate::resolved;
@@ -13,7 +15,13 @@ const HEADER: &[u8; 16] = b"SQLite format 3\0";
 
 /// Whether it has a journal's name.
 pub fn is_journal(path: &Path) -> bool {
-    ENDINGS.iter().any(|ending| path.as_os_str().as_encoded_bytes().ends_with(ending.as_bytes()))
+    database_of(path).is_some()
+}
+
+/// The file whose journal would have this name.
+pub fn database_of(journal: &Path) -> Option<&Path> {
+    let path = ENDINGS.iter().find_map(|ending| journal.as_os_str().as_bytes().strip_suffix(ending.as_bytes()))?;
+    Some(OsStr::from_bytes(path).as_ref())
 }
 
 /// Whether there is something at a path for a program to read.

@@ -26,7 +26,7 @@ use std::path::{Component, Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
 pub use hash::{Hashes, hash_file, hash_piece};
-pub use journals::{has_contents, is_journal};
+pub use journals::{database_of, has_contents, is_journal};
 pub use links::{follow_links, resolved, without_steps_back};
 pub use lock::Lock;
 pub use parallel::{CallState, in_parallel};

@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Barrier};
 
 use ledgerline_core::control::FileRead;
-use ledgerline_files::{about, if_present, times_show_writes};
+use ledgerline_files::{about, database_of, if_present, times_show_writes};
 use ledgerline_wire::{descriptors, frame};
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
@@ -264,6 +264,12 @@ impl Watcher {
     }
 
     fn note(&self, state: &mut State, path: &Path, step: &Step) {
+        // A mere reader makes and removes an empty journal. That is not its own, since another's commits would go there.
+        let is_input = |file: &Path| self.around.inputs.contains(file) || state.notes.is_input(file);
+        let is_no_journal = database_of(path).is_some_and(is_input)
+            && matches!(step.act, Act::Find | Act::Measure | Act::Read | Act::Update | Act::Touch | Act::Remove)
+            && matches!(step.found, None | Some(Found::File(Bytes { date: (0, ..), .. })));
+        let step = if is_no_journal { &Step { act: Act::Find, makes: false, found: None } } else { step };
         let old = state.notes.files.get(path.as_os_str()).cloned();
         let in_own_folder = || {
             let mut folders = path.ancestors().skip(1);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{env, mem};
 
 use ledgerline_core::control::{FileRead, FileVersion};
-use ledgerline_files::{hash_file, resolved, times_show_writes};
+use ledgerline_files::{has_contents, hash_file, is_journal, resolved, times_show_writes};
 use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
@@ -92,6 +92,7 @@ impl Note {
         match (self, fs::symlink_metadata(path).ok().as_ref().map(Bytes::of)) {
             (Self::Own(None) | Self::Removed | Self::Appended, _)
             | (Self::Absent | Self::Own(_) | Self::MovedAway, None) => true,
+            (Self::Absent, _) if is_journal(path) => !has_contents(path),
             (Self::Absent | Self::Mixed | Self::MovedAway, _) | (_, None) => false,
             (Self::Present, Some(_)) => true,
             (Self::Measured(then), Some(now)) => *then == now.date,
@@ -223,7 +224,11 @@ impl Notes {
         let logs = Vec::from_iter(logs.iter().map(|log| unnumbered(log)));
         let mut strangers = Vec::new();
         for (folder, then) in self.listings.iter().map(|(folder, then)| (Path::new(folder), then)) {
-            let is_own = |name: &OsString| self.files.get(folder.join(name).as_os_str()).is_some_and(Note::is_own);
+            // An empty journal comes and goes with the program's reading. Its own note tells of any contents.
+            let is_own = |name: &OsString| {
+                let note = self.files.get(folder.join(name).as_os_str());
+                note.is_some_and(|it| it.is_own() || *it == Note::Absent && is_journal(name.as_ref()))
+            };
             let now = names_in(folder);
             let opened = then.union(&now).filter(|name| self.is_input(&folder.join(name)));
             let endings = BTreeSet::from_iter(opened.map(|name| Path::new(name).extension()));
@@ -238,7 +243,7 @@ impl Notes {
         strangers
     }
 
-    fn is_input(&self, path: &Path) -> bool {
+    pub fn is_input(&self, path: &Path) -> bool {
         self.files.get(path.as_os_str()).is_some_and(Note::is_input)
     }
 
