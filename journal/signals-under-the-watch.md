@@ -33,8 +33,19 @@ So only the calls of signal(7) are broken off, and only with arguments that let 
 A program that saves an action and sets it again would hand our `SA_RESTART` back as its own. So `SA_EXPOSE_TAGBITS`, which does nothing on x86-64, marks it.
 `siginterrupt` hands back the same bits and means them. It is told apart since it asks and sets with no `sigaction` between.
 
-**What is left.** A program that reads its flags back sees these three. One that asks for an action and at once sets it unchanged gets restarts.
-A process that nobody may look into keeps its handlers as they are, so a second signal in the microseconds of a handler's return could crash it. That was not seen.
+**What is left.** A program that reads its flags back sees these three. A model testing this design found the cases below. 0.7.0 was right in each.
+
+| the program | under the watch | why |
+| --- | --- | --- |
+| is not dumpable, has a user other than root, and then sets two handlers without `SA_RESTART` | may crash. With a timer of 1 ms and 1,500 children it did in 4 runs of 4 | Its handlers stay as they are, so a second signal can fail `rt_sigreturn`. A filter can't leave out one process |
+| sets a handler, and then stops being dumpable | gets restarts | Its frames can't be edited |
+| asks for an action, and at once sets it with the flags that it got, even for another handler | gets restarts | That looks like `siginterrupt` |
+| sets a handler again from within it, with `SA_RESTART`, or raises its soft `RLIMIT_RTTIME` | gets restarts | The mark is gone when the handler returns |
+| writes to a pipe that has room | got `EINTR` for 4 signals of 17,254 | The signal came just before the call |
+| has a timer of 20 µs | had not ended a loop of 2 s after 15 s, in one run of a development build | A handler's return takes about as long |
+
+Two more are mended. A handler that closed the descriptor being read caused `EBADF`, so a descriptor that is gone now counts as one that waits.
+And an `open` of a named pipe is broken off only if its flags let it wait.
 
 ## A listener that never blocks
 

@@ -73,6 +73,10 @@ PROGRAMS = {
         siginterrupt(SIGALRM, 0), show_read("edited", SIGALRM);
         siginterrupt(SIGALRM, 1), show_read("edited back", SIGALRM);
     """,
+    "a read is broken off even if the handler closes its pipe": r"""
+        void shut(int signal) { close(ends[0]), note(signal); }
+        sigaction(SIGTERM, &(struct sigaction){.sa_handler = shut}, 0), show_read("read", SIGTERM);
+    """,
     "a wait for a child is broken off": r"""
         handle(SIGUSR1, 0), show("wait", waitpid(interrupter(SIGUSR1, 61), 0, 0));
     """,
@@ -94,6 +98,13 @@ PROGRAMS = {
         if (!(child = fork())) for (;; usleep(200)) kill(parent, SIGTERM), kill(parent, SIGINT);
         while (signals < 2000)
             failures += stat("helper.c", &found) + access("helper.c", R_OK) + (read(file, &byte, 1) < 0);
+        kill(child, SIGKILL), printf("%d\n", failures);
+    """,
+    "no signal fails the open of a named pipe that doesn't wait": r"""
+        int parent = getpid(), failures = 0, child;
+        mkfifo("pipe", 0600), handle(SIGTERM, 0);
+        if (!(child = fork())) for (;; usleep(200)) kill(parent, SIGTERM);
+        while (signals < 2000) failures += close(open("pipe", O_RDONLY | O_NONBLOCK)) + close(open("pipe", O_RDWR));
         kill(child, SIGKILL), printf("%d\n", failures);
     """,
     "a process with an alarm may be traced": r"""

@@ -218,6 +218,16 @@ def test_verify_reaches_the_reader_of_a_named_pipe(scene):
         scene.command("verify", "out", script)
 
 
+@pytest.mark.parametrize("then", ["os.remove('pipe')", "os.rename('pipe', 'old')", "os.rename('spare', 'pipe')"])
+def test_verify_lets_a_program_clear_away_a_named_pipe_that_it_has_opened(scene, then):
+    script = program(scene, f"os.open('pipe', os.O_RDWR), open('spare', 'w')\n{then}")
+    for words in ["run", "--sequential", "--out"], ["verify"]:
+        Path("pipe").unlink(missing_ok=True)
+        os.mkfifo("pipe")
+        scene.command(*words, "out", script)
+    assert Path("pipe").is_fifo()
+
+
 @needs_root
 @pytest.mark.parametrize("number", [1000, 65534])
 def test_verify_lets_a_program_write_a_file_of_the_users_other_group(scene, number):

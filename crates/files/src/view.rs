@@ -13,7 +13,7 @@ use std::{env, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
-use rustix::mount::{MountFlags, mount, mount_bind_recursive, mount_move};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind_recursive, mount_move, unmount};
 
 /// Holds the changes that are kept in memory. Every system has this folder, and no program needs it.
 const MEMORY: &str = "/proc/fs";
@@ -28,6 +28,8 @@ pub struct PrivateView {
     only_of: Option<(u32, u32)>,
     /// What lies under each overlay.
     real: BTreeMap<PathBuf, OwnedFd>,
+    /// The real pipes that it has mounted.
+    pipes: BTreeSet<PathBuf>,
     /// The table of mounts, which signals each change, and whether a mount that has come since may be writable.
     table: File,
     has_news: bool,
@@ -52,7 +54,8 @@ impl PrivateView {
     fn read_only(changes: PathBuf, propagation: u64) -> io::Result<Self> {
         let (only_of, table) = (enter_namespace()?, File::open("/proc/self/mounts")?);
         set_read_only("/".as_ref(), true, propagation)?;
-        Ok(Self { changes, own: BTreeSet::new(), only_of, real: BTreeMap::new(), table, has_news: false })
+        let (own, real, pipes) = Default::default();
+        Ok(Self { changes, own, only_of, real, pipes, table, has_news: false })
     }
 
     /// Gives this process, which has one thread, a view in which these `folders` are covered.
@@ -113,10 +116,17 @@ impl PrivateView {
             let Ok(inside) = path.strip_prefix(folder) else { continue };
             let real = Path::new(&path_of(real)).join(inside);
             if real.metadata().is_ok_and(|it| it.file_type().is_fifo()) && !is_in_an_overlay(&real) {
-                return Ok(mount_bind_recursive(real, path)?);
+                mount_bind_recursive(real, path)?;
+                self.pipes.insert(path.into());
+                break;
             }
         }
         Ok(())
+    }
+
+    /// Takes a real pipe away again, so that its name can be removed, moved or replaced. What is open stays so.
+    pub fn leave_pipe(&mut self, path: &Path) -> io::Result<()> {
+        if self.pipes.remove(path) { Ok(unmount(path, UnmountFlags::DETACH)?) } else { Ok(()) }
     }
 
     /// Lets a covered file be written that no overlay can copy, since its owner or its group is unknown here.

@@ -59,9 +59,14 @@ fn prepare(covers: &Mutex<Covers>, used: &Use) -> Result<(), Errno> {
 impl Covers {
     fn cover(&mut self, used: &Use, path: &Path, kind: Option<fs::FileType>) -> io::Result<()> {
         let Self { view, met } = self;
-        if kind.is_some_and(|it| it.is_fifo()) && matches!(used.act, Act::Read | Act::Update | Act::Append | Act::Write)
-        {
-            return view.reach_pipe(path);
+        if kind.is_some_and(|it| it.is_fifo()) {
+            match used.act {
+                Act::Read | Act::Update | Act::Append => return view.reach_pipe(path),
+                // A rename follows no link.
+                Act::Write if used.follows => return view.reach_pipe(path),
+                Act::Write | Act::Remove | Act::MoveAway => view.leave_pipe(path)?,
+                _ => {}
+            }
         }
         let [is_file, is_folder] =
             [fs::FileType::is_file, fs::FileType::is_dir].map(|is| kind.as_ref().is_some_and(is));

@@ -291,12 +291,14 @@ impl Call {
         }
     }
 
-    /// The path that it opens, if any.
-    pub fn opened(&self) -> Option<PathBuf> {
-        match self.meaning()? {
-            Meaning::Opens(place, _) | Meaning::OpensBy(place, _) => self.path(place).ok(),
-            _ => None,
-        }
+    /// The path that it opens, if its flags let it wait for a pipe's other end.
+    pub fn opened_to_wait(&self) -> Option<PathBuf> {
+        let (place, flags) = match self.meaning()? {
+            Meaning::Opens(place, flags) => (place, self.args[flags]),
+            Meaning::OpensBy(place, how) => (place, self.words::<1>(self.args[how]).ok()?[0]),
+            _ => return None,
+        };
+        self.path(place).ok().filter(|_| flags as i32 & (libc::O_NONBLOCK | libc::O_RDWR | libc::O_PATH) == 0)
     }
 
     fn uses(&self, meaning: Meaning) -> Result<Vec<Use>, Unheard> {

@@ -129,9 +129,12 @@ fn may_wait(call: &Call) -> bool {
         let flags = about.lines().find_map(|it| i32::from_str_radix(it.strip_prefix("flags:")?.trim(), 8).ok());
         // Pipes, sockets and the like have no path.
         let is_special = |it: fs::Metadata| it.file_type().is_fifo() || it.file_type().is_char_device();
-        flags.is_some_and(|it| it & O_NONBLOCK == 0)
-            && (fs::read_link(place("fd")).is_ok_and(|it| it.is_relative())
-                || fs::metadata(place("fd")).is_ok_and(is_special))
+        // The handler may have closed it.
+        flags.is_none_or(|it| {
+            it & O_NONBLOCK == 0
+                && (fs::read_link(place("fd")).is_ok_and(|it| it.is_relative())
+                    || fs::metadata(place("fd")).is_ok_and(is_special))
+        })
     };
     #[allow(non_upper_case_globals)]
     match call.number {
@@ -145,6 +148,6 @@ fn may_wait(call: &Call) -> bool {
         SYS_fcntl => matches!(argument(1), F_SETLKW | F_OFD_SETLKW),
         SYS_futex => matches!(argument(1) & FUTEX_CMD_MASK, FUTEX_WAIT | FUTEX_WAIT_BITSET),
         SYS_mq_timedsend | SYS_mq_timedreceive => true,
-        _ => call.opened().is_some_and(|path| fs::metadata(path).is_ok_and(|it| it.file_type().is_fifo())),
+        _ => call.opened_to_wait().is_some_and(|path| fs::metadata(path).is_ok_and(|it| it.file_type().is_fifo())),
     }
 }
