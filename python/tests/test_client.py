@@ -22,7 +22,7 @@ import numpy as np
 import pytest
 import rasterio
 import xarray
-from conftest import PATIENCE, ROOT, started
+from conftest import PATIENCE, ROOT, open_bug, started
 from floods import assert_same_results
 from ledgerline._command import Options
 from ledgerline.flood import Raster
@@ -183,6 +183,17 @@ def test_a_token_knows_an_equal_dict(cluster):
     first = {**RAIN, "rain_mm_h": [(0, frame), (60, frame)]}
     again = dict(reversed({**RAIN, "rain_mm_h": [(0, frame), (60, frame.copy())]}.items()))
     assert cluster.submit(first, token="equal").number == cluster.submit(again, token="equal").number
+
+
+@open_bug
+def test_known_issue_a_token_tells_a_whole_number_from_an_equal_float(cluster):
+    first = cluster.submit({**RAIN, "duration_s": 120}, token="whole")
+    try:
+        again = cluster.submit({**RAIN, "duration_s": 120.0}, token="whole")
+    except ValueError as refusal:
+        assert "token" not in str(refusal), "known issue"
+        raise
+    assert again.number == first.number
 
 
 def test_an_interruption_of_the_clean_up_gives_the_token_and_leaves_no_file(cluster, scene, monkeypatch):

@@ -79,6 +79,16 @@ def test_no_cache_is_blamed_for_what_its_look_up_meets_in_a_trial(scene, run_bes
     assert done.returncode == 0, done.stderr
 
 
+@open_bug
+def test_known_issue_a_sound_cache_is_blamed_if_only_later_tasks_lack_an_overlay(scene, run_beside_a_disk):
+    look_up = f"if key == 0: return 2\n{LOOK_UPS['a tool that hides its failure']}"
+    before = WORK + kernel(look_up, "look_up", "key").replace("@ll.kernel", "") + CACHES["a dict"]
+    step = kernel("h += rate(number // 10)", parameters="h: ll.Update, number")
+    done = run_beside_a_disk(program(scene, before + step, TWELVE_STEPS.replace("12", "20")))
+    assert "step depends on `known`" not in done.stderr, "known issue"
+    assert done.returncode == 0, done.stderr
+
+
 LEAVES_STATE = "h += work[0]\nwork[0] = number * (number > 3)"
 TWELVE_STEPS = "for number in range(12):\n    step(y[0], number)"
 

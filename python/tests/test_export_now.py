@@ -1,10 +1,12 @@
 """Exports that leave the nodes while the run goes on, from Python, C and Fortran."""
 
+import subprocess
 from pathlib import Path
 
 import numpy as np
 import xarray as xr
-from conftest import assert_same_bits, compile_with
+from conftest import COMMAND, PATIENCE, assert_same_bits, compile_with, open_bug, started
+from test_requirements import until
 
 SCRIPT = """
 import os, time
@@ -144,3 +146,40 @@ def test_nodes_compare_their_calls_at_each_early_export(scene):
 def test_nothing_is_exported_that_came_of_a_nodes_own_different_call(scene):
     assert "different lists" in own_odd_call(scene, "pause(theirs)")
     assert not [*Path("out").rglob("same.npy")]
+
+
+TWO_TRIES = """
+import os, sys, time
+
+@ll.kernel
+def wait(x: ll.Update):
+    while not os.path.exists(sys.argv[1]):
+        time.sleep(0.02)
+
+with ll.Flow() as flow:
+    halves, thirds = flow.array("halves", 6, tile=3, init=2), flow.array("thirds", 6, tile=2, init=3)
+    flow.export_now(thirds if os.path.exists(sys.argv[1]) else halves, "early")
+    wait(last := flow.tile("last", 1))
+    flow.export(last)
+"""
+
+
+@open_bug
+def test_known_issue_two_tries_that_part_within_an_early_file_leave_a_run_that_cant_be_fetched(scene, monkeypatch):
+    def fetch(out):
+        return subprocess.run([COMMAND, "fetch", "1", "--out", out], capture_output=True, text=True, timeout=PATIENCE)
+
+    up = "cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1, "--memory", "1GiB", "--silence", PATIENCE
+    with started(*up) as export:
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
+        mended = Path("mended").resolve()
+        options = "--output=mended", "--nodes", 1, "--save-every", "never"
+        scene.command("submit", *options, scene.script(TWO_TRIES), mended)
+        until(lambda: fetch("first") and [*Path("first").rglob("early.npy")])
+        scene.command("cancel", 1)
+        mended.touch()
+        scene.command("resume", 1, "--wait")
+        done = fetch("out")
+    assert "twice" not in done.stderr, "known issue"
+    assert np.load("out/early.npy").tolist() == [3] * 6

@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
+from conftest import open_bug
 from floods import attempt, write_grid
 from test_flood_layers import box, write_layer
 
@@ -133,3 +134,12 @@ def test_each_number_and_flag_counts(site, keys):
 def test_a_key_that_means_nothing_in_its_place_is_refused(keys, more):
     assert results(keys.replace(", X", "").replace("X", ""))
     assert not results(keys.replace("X", more))
+
+
+@open_bug
+def test_known_issue_a_time_zone_is_ignored_for_a_series_with_no_dates():
+    Path("rain.csv").write_text("time_s,rain_mm_h\n0,90\n60,0\n300,0\n")
+    keys = SITE + 'rain_mm_h = { file = "rain.csv", X }'
+    right = results(keys.replace(", X", ""))
+    assert right
+    assert results(keys.replace("X", 'time_zone = "+10:00"')) != right, "known issue"

@@ -13,6 +13,7 @@ import pytest
 import rasterio
 import xarray
 import zarr
+from conftest import open_bug
 from floods import assert_same_results
 from ledgerline.flood import Raster
 
@@ -133,6 +134,14 @@ def test_units_packing_and_markers_are_followed():
     assert rained(stored(xarray.DataArray(0.01, attrs={"units": "kg m-2 s-1"}))).volume["rain_m3"] == pytest.approx(120)
     holed = Raster(labelled(np.where(ROW + COLUMN < 3, 0, HEIGHTS), _FillValue=0), transform=PLACE)
     assert np.array_equal(np.isnan(rained(10, terrain=holed).maps["depth"]), ROW + COLUMN < 3)
+
+
+@open_bug
+def test_known_issue_an_arrays_valid_range_is_ignored():
+    corner = ROW + COLUMN < 3
+    heights = loaded(labelled(np.where(corner, 45, HEIGHTS), valid_range=[48.0, 60.0]))
+    depth = rained(10, terrain=Raster(heights, transform=PLACE)).maps["depth"]
+    assert np.array_equal(np.isnan(depth), corner), "known issue"
 
 
 def test_new_depths_keep_their_mask_their_unit_and_their_place():

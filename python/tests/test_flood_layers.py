@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from conftest import open_bug
 from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
 
 FOOT = 0.3048
@@ -146,6 +147,28 @@ def test_a_feature_with_no_geometry_is_counted_unless_it_has_water():
     write_layer(("Point", [105, 105], {}), (None, None, {"m3_s": 50}))
     assert "feature 2 has no geometry" in refusal('[[inflow]]\nfile = "a.geojson"\nm3_s = 1')
     assert "that have no geometry: 1" in notes(solve("out", 1, CLOSED + 'receptors = "a.geojson"'))
+
+
+@open_bug
+@pytest.mark.parametrize("keys", ['domain = "a.geojson"', 'buildings = { file = "a.geojson", height_m = 5 }'])
+def test_known_issue_rows_with_no_geometry_are_not_counted_in_a_domain_or_buildings(keys):
+    write_layer((*box(100, 100, 200, 200), {}), (None, None, {}))
+    assert "no geometry" in notes(solve("out", 1, CLOSED + keys)), "known issue"
+
+
+@open_bug
+def test_known_issue_a_layers_vertical_datum_is_not_compared_with_the_terrains():
+    def on(datum):
+        subprocess.run(["ogr2ogr", "-a_srs", f"EPSG:26915+{datum}", "-dim", "XYZ", "a.gpkg", "a.geojson"], check=True)
+        return attempt("out", 1, 'terrain = "dem.tif"\nedges = "closed"\n[[weir]]\nfile = "a.gpkg"\ncrest_m = "line"')
+
+    navd88, ngvd29 = 5703, 7968
+    subprocess.run(["gdal_translate", "-a_srs", f"EPSG:26915+{navd88}", "dem.asc", "dem.tif"], check=True)
+    write_layer(("LineString", [[*point, 101] for point in ACROSS], {}))
+    on(navd88).check_returncode()
+    done = on(ngvd29)
+    assert done.returncode, "known issue"
+    assert "datum" in done.stderr
 
 
 def test_a_ring_is_no_way_across_a_river():

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import COMMAND, PATIENCE, started
+from conftest import COMMAND, PATIENCE, open_bug, started
 from test_requirements import has_saved, until
 from test_undeclared import RUN, SCRIPT, killed, work
 from test_undeclared_reads import is_refused_for
@@ -109,10 +109,10 @@ def test_run_refuses_a_resume_for_just_the_files_whose_use_has_shown_what_has_ch
     histories.check(lambda named: [*RUN, *as_outputs(named), "model.py"])
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_so_does_a_cluster(scene, monkeypatch, seed):
-    histories = Histories(seed)
-    text = SCRIPT.format(prelude=histories.prelude).replace('"brake"', repr(str(Path("brake").resolve())))
+@contextlib.contextmanager
+def cancelled_on_a_cluster(scene, monkeypatch, text):
+    """A cluster whose run 1 is the script, and has a save."""
+    text = text.replace('"brake"', repr(str(Path("brake").resolve())))
     up = "cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1, "--memory", "1GiB", "--silence", PATIENCE
     with started(*up) as export:
         monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
@@ -121,8 +121,43 @@ def test_so_does_a_cluster(scene, monkeypatch, seed):
         until(lambda: has_saved(scene))
         scene.command("cancel", 1)
         Path("brake").rmdir()
+        yield
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_so_does_a_cluster(scene, monkeypatch, seed):
+    histories = Histories(seed)
+    with cancelled_on_a_cluster(scene, monkeypatch, SCRIPT.format(prelude=histories.prelude)):
         histories.edit()
         histories.check(lambda named: ["resume", "1", "--wait", *as_outputs(named)])
+
+
+def cluster_refuses_for(path):
+    done = subprocess.run([COMMAND, "resume", "1", "--wait"], capture_output=True, text=True, timeout=PATIENCE)
+    assert not done.returncode or str(path) in done.stderr, done.stderr
+    return bool(done.returncode)
+
+
+@open_bug
+def test_known_issue_a_clusters_resume_misses_an_edit_that_keeps_a_large_files_length_and_time(scene, monkeypatch):
+    path = Path("../data/rate").resolve()
+    os.truncate(path, LARGE)
+    with cancelled_on_a_cluster(scene, monkeypatch, SCRIPT.format(prelude=f"open({str(path)!r}).read(1)")):
+        before = path.stat()
+        overwrite(path)
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+        assert cluster_refuses_for(path), "known issue"
+
+
+@open_bug
+def test_known_issue_a_clusters_resume_misses_a_changed_file_that_only_saved_tasks_have_read(scene, monkeypatch):
+    path = Path("../data/rate").resolve()
+    text = SCRIPT.format(prelude=f"@ll.kernel\ndef load(x: ll.Fill): x[:] = float(Path({str(path)!r}).read_text())")
+    # Every task follows from this one, so any save has it.
+    text = text.replace('total = flow.tile("total", 1)', 'load(total := flow.tile("total", 1))')
+    with cancelled_on_a_cluster(scene, monkeypatch, text):
+        overwrite(path)
+        assert cluster_refuses_for(path), "known issue"
 
 
 def test_a_folder_that_the_program_has_taken_by_a_rename_must_not_come_again(scene):

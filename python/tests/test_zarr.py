@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from conftest import assert_same_bits
+from conftest import COMMAND, PATIENCE, assert_same_bits, open_bug
 
 CUBE = np.arange(2 * 22 * 26.0).reshape(2, 22, 26)
 
@@ -77,20 +77,32 @@ def test_an_array_whose_parts_need_the_whole_is_worked_out_once():
     assert len(calls) == 36
 
 
+LOADS_ON_ONE_NODE = """
+    import contextlib, os
+    import xarray as xr
+
+    cube = xr.open_zarr({cube!r}, chunks={chunks}).depth
+    with ll.Flow() as flow:
+        with contextlib.suppress(FileExistsError):
+            os.mkdir("first")
+            {loading}
+        flow.export(flow.grid("u", cube.shape[1:], block=10, init={init}))
+"""
+
+
 @pytest.mark.parametrize("loading", ["cube.values", "cube.load()"])
 def test_a_cache_that_xarray_fills_on_one_node_changes_no_hash(scene, cube, loading):
-    script = scene.script(f"""
-        import contextlib, os
-        import xarray as xr
-
-        cube = xr.open_zarr({str(cube)!r}, chunks=None).depth
-        with ll.Flow() as flow:
-            with contextlib.suppress(FileExistsError):
-                os.mkdir("first")
-                {loading}
-            flow.export(flow.grid("u", cube.shape[1:], block=10, init=cube[1]))
-    """)
+    script = scene.script(LOADS_ON_ONE_NODE.format(cube=cube, chunks=None, loading=loading, init="cube[1]"))
     assert (scene.run("--nodes", 2, script)["u"] == CUBE[1]).all()
+
+
+@open_bug
+def test_known_issue_arithmetic_on_a_dask_array_that_one_node_has_loaded_fails_the_run(scene, cube):
+    script = scene.script(LOADS_ON_ONE_NODE.format(cube=cube, chunks={}, loading="cube.load()", init="2 * cube[1]"))
+    words = COMMAND, "run", "--nodes", "2", "--out", "out", script
+    done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
+    assert "different lists" not in done.stderr, "known issue"
+    assert (ll.load("out")["u"] == 2 * CUBE[1]).all()
 
 
 def test_lazy_values_that_differ_between_nodes_or_dont_fit_are_refused(scene, cube):
