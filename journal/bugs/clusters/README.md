@@ -26,6 +26,7 @@
 - [A late request undid a later one](a-late-request-undid-a-later-one.md)
 - [A link that lost large packets hung a run](link-that-loses-large-packets.md)
 - [A long error filled every voter's memory](a-long-error-filled-the-voters.md)
+- [A new Python is refused floods during an upgrade](a-new-python-is-refused-floods-during-an-upgrade.md)
 - [A notice just after an election cost work](a-notice-just-after-an-election.md)
 - [A notice that missed the launcher dropped a Slurm job's results](a-notice-for-the-steps-dropped-results.md)
 - [A notice trusted a backup that had no copy](a-notice-trusted-a-backup-that-had-no-copy.md)

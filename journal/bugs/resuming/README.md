@@ -7,6 +7,7 @@
 - [A new Zarr array refused a resume](a-new-zarr-array-refused-a-resume.md)
 - [A package changed, kept its version, and was mixed in](a-package-changed-under-one-version.md)
 - [A Python run went on through an upgrade, and mixed two releases' halos](upgrade-mixed-two-releases-halos.md)
+- [A reader's empty journal hid a commit](a-readers-empty-journal-hid-a-commit.md)
 - [A rebuild lost a flood's saves](a-rebuild-lost-a-floods-saves.md)
 - [A rebuilt package's data was mixed](a-rebuilt-packages-data-was-mixed.md)
 - [A replay hid a node's different call](replay-hides-a-different-call.md)

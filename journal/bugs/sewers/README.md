@@ -1,5 +1,6 @@
 # Bugs: sewers
 
+- [A continued run forgot a manhole's notch](a-continued-run-forgot-a-manholes-notch.md)
 - [A narrow manhole held its water back for a step](a-narrow-manhole-held-its-water.md)
 - [A pipe under a pond pumped its water, and made waves](a-pipe-pumped-a-pond.md)
 - [A relined pipe erupted in a continued run](a-relined-pipe-erupted.md)

@@ -9,6 +9,7 @@
 - [A breach razed the next dike](a-breach-razed-the-next-dike.md)
 - [A bridge passes more than the published law](a-bridge-passes-more-than-the-published-law.md)
 - [A bridge's span was rounded to whole cells](a-bridges-span-was-rounded-to-cells.md)
+- [A continued sub-grid run lost its speeds](a-continued-subgrid-run-lost-its-speeds.md)
 - [A culvert got only the part of its ditch that was in one sub-grid cell](a-culvert-got-half-its-ditch.md)
 - [A culvert in a ditch was refused for cutting a bank](a-culvert-in-a-ditch-was-refused.md)
 - [A culvert's two ends cut through its dike](a-culverts-ends-cut-through-its-dike.md)
