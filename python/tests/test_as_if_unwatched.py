@@ -6,8 +6,9 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, PATIENCE
+from conftest import COMMAND, PATIENCE, open_bug
 from test_controls import needs_root
+from test_no_trace import needs_namespaces
 
 HELPERS = r"""
 #define _GNU_SOURCE
@@ -20,6 +21,7 @@ HELPERS = r"""
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -180,3 +182,46 @@ def test_a_file_system_that_waits_holds_up_only_the_call_that_needs_it(scene, ca
     script = scene.script(f"{MOUNTS}{READS[case]}\nwith ll.Flow() as flow:\n    print('rain', rain)")
     words = "unshare", "-m", COMMAND, "run", "--nodes", "1", "--silence", str(PATIENCE), "--out", "out", script
     assert "rain 7" in subprocess.check_output(words, text=True, timeout=PATIENCE)
+
+
+UNLIKE = {
+    "not dumpable, with two signals": r"""
+        int parent = getpid(), child;
+        prctl(PR_SET_DUMPABLE, 0), handle(SIGTERM, 0), handle(SIGINT, 0);
+        if (!(child = fork())) for (close(1); !kill(parent, SIGTERM) && !kill(parent, SIGINT); usleep(20));
+        else { while (signals < 20000); kill(child, SIGKILL), puts("done"); }
+    """,
+    "a new handler with the old flags": r"""
+        struct sigaction old;
+        handle(SIGALRM, 0), sigaction(SIGALRM, 0, &old), old.sa_handler = note, sigaction(SIGALRM, &old, 0);
+        show_read("read", SIGALRM);
+    """,
+}
+
+
+@open_bug
+@needs_namespaces
+@pytest.mark.parametrize("name", UNLIKE)
+def test_known_issue_the_watch_changes_what_signals_do_to_some_helpers(scene, name):
+    Path("helper.c").write_text(f"{HELPERS}int main(void) {{{UNLIKE[name]}}}")
+    subprocess.run(["cc", "-w", "-O1", "helper.c", "-o", "helper"], check=True)
+    script = scene.script("import os\nos.system('./helper > printed')\nwith ll.Flow(): pass")
+
+    def printed(*options):
+        words = (
+            "unshare",
+            "--map-user=1000",
+            "--map-group=1000",
+            COMMAND,
+            "run",
+            "--nodes",
+            "1",
+            "--silence",
+            str(PATIENCE),
+            *options,
+        )
+        subprocess.run([*words, "--out", "out", script], check=True, timeout=PATIENCE)
+        return Path("printed").read_text()
+
+    assert (right := printed("--unwatched"))
+    assert printed() == right, "known issue"
