@@ -199,7 +199,8 @@ UNLIKE = {
 }
 
 
-@open_bug
+# The crash takes two signals within microseconds, which a busy machine may not bring about.
+@open_bug(strict=False)
 @needs_namespaces
 @pytest.mark.parametrize("name", UNLIKE)
 def test_known_issue_the_watch_changes_what_signals_do_to_some_helpers(scene, name):
