@@ -258,6 +258,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [first-runs-at-scale](first-runs-at-scale.md) | three million tasks on 1,000 nodes, and a billion on 24 |
 | [separate-machines](separate-machines.md) | the full-size runs, each bottleneck met on 150 machines, and what moved it |
 | [release-figures](release-figures.md) | the figures that 0.2.0's manual gave, for 0.1.0 and 0.2.0 |
+| [the-cost-of-0.8s-solver](the-cost-of-0.8s-solver.md) | three floods beside 0.7.0, after the fixes of walls, levels and fronts |
 
 ## Bugs
 
