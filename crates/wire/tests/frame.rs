@@ -47,10 +47,12 @@ proptest! {
     }
 
     #[test]
-    fn a_damaged_header_is_never_a_message(message: Message, at in 0..frame::HEADER_BYTES, flip in 1u8..) {
+    fn a_damaged_header_is_never_another_message(message: Message, at in 0..frame::HEADER_BYTES, flip in 1u8..) {
         let mut bytes = frame::encode(&message).unwrap().repeat(2);
         bytes[at] ^= flip;
-        prop_assert!(frame::read::<Message>(&mut &bytes[..], usize::MAX).is_err());
+        // A first byte that turns into another protocol of this build is a good header.
+        let good = at == 0 && frame::Build::this().protocols.include(frame::Protocol(bytes[0]));
+        prop_assert_eq!(frame::read::<Message>(&mut &bytes[..], usize::MAX).ok(), good.then_some(message));
     }
 }
 
